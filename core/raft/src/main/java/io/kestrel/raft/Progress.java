@@ -188,13 +188,22 @@ final class Progress {
     }
     long readyIndex = peers.counts(site) ? hardState.durableIndex() : hardState.commitIndex();
     long limit = Math.min(readyIndex, Math.max(matchIndex, startIndex) + pace.windowEntries());
-    limit = Math.min(limit, applier.embargo.limit(site, sentIndex));
+    limit = Math.min(limit, allowedIndex());
     while (sentIndex < limit && env.canStreamTo(site)) {
       int count = hardState.log.run(sentIndex, limit, peers.usual.append.entries).count();
       append(sentIndex);
       applier.embargo.onSent(site, sentIndex, sentIndex + count);
       sentIndex += count;
     }
+  }
+
+  /** Beside a suspended site, this follower has had every committed entry, and is needed. */
+  private long allowedIndex() {
+    long allowed = applier.embargo.limit(site, sentIndex);
+    return allowed != Long.MAX_VALUE
+            && hardState.suspension.at(hardState.commitIndex()) != peers.third(site)
+        ? allowed
+        : Long.MAX_VALUE;
   }
 
   void tick() {

@@ -10,9 +10,12 @@ import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.ShardTables.Spot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
@@ -20,6 +23,9 @@ import org.agrona.collections.Long2LongHashMap;
 /** Makes the product's code throw: in entries, and where it writes a call or an answer. */
 public final class Bugs {
   public static final int EVERYWHERE = 0b111;
+
+  /** A halted replica has read its state again by then, and authenticates. */
+  private static final long RELOAD_NANOS = 2 * World.SECOND;
 
   /** Like a real one, it spares the entries that have been applied before. */
   private record Bug(
@@ -35,10 +41,12 @@ public final class Bugs {
   private final Set<Applied> applied = new HashSet<>();
   private final List<Bug> bugs = new ArrayList<>();
   private final Long2LongHashMap lastIndexes = new Long2LongHashMap(-1);
-  private final Set<Thrown> thrown = new HashSet<>();
+  private final Map<Thrown, Long> thrownNanos = new HashMap<>();
   private final List<Elsewhere> others = new ArrayList<>();
   private final Set<Long> planted = new HashSet<>();
   private double messageChance;
+  private long messageNanos = -1;
+  private LongConsumer onThrow = _ -> {};
 
   Bugs(World world) {
     this.world = world;
@@ -74,20 +82,38 @@ public final class Bugs {
     messageChance = chance;
   }
 
+  /** Is told the key of each entry that throws. */
+  public void onThrow(LongConsumer listener) {
+    onThrow = listener;
+  }
+
   /** Whether a replica that may answer has applied this entry of a poisoned subscriber. */
   public boolean wasApplied(long index, long key) {
     return applied.contains(new Applied(index, key));
   }
 
+  /** Whether a bug can have failed an AIR that was sent then. Only what was thrown counts. */
+  public boolean excusesAnAir(int site, long imsi, LongPredicate isOfItsPartition, long sentNanos) {
+    return messageNanos >= sentNanos
+        || thrownNanos.keySet().stream().anyMatch(one -> one.key == imsi)
+        || mayBeReloading(site, isOfItsPartition, sentNanos);
+  }
+
   /** An entry without a key may have been any partition's. */
+  boolean mayBeReloading(int site, LongPredicate isOfThePartition, long nanos) {
+    return thrownNanos.entrySet().stream()
+        .filter(one -> one.getKey().site == site && nanos - one.getValue() < RELOAD_NANOS)
+        .mapToLong(one -> one.getKey().key)
+        .anyMatch(key -> key == Digits.NONE || isOfThePartition.test(key));
+  }
+
   boolean mayHaveHalted(int site, LongPredicate isOfThePartition) {
-    return thrown.stream()
-        .anyMatch(
-            one -> one.site == site && (one.key == Digits.NONE || isOfThePartition.test(one.key)));
+    return mayBeReloading(site, isOfThePartition, 0);
   }
 
   void onMessage(String what) {
     if (messageChance > 0 && world.chance(messageChance)) {
+      messageNanos = world.nowNanos();
       throw new PlayedBug(what);
     }
   }
@@ -140,7 +166,8 @@ public final class Bugs {
           && (bug.sites & 1 << site) != 0
           && (atItsEnd || !bug.halfway)
           && bug.hits.test(command)) {
-        thrown.add(new Thrown(site, key));
+        thrownNanos.put(new Thrown(site, key), world.nowNanos());
+        onThrow.accept(key);
         throw new PlayedBug("entry " + index);
       }
     }

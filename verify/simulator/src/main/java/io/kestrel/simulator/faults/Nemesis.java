@@ -27,6 +27,7 @@ public final class Nemesis {
   private final double share;
   private final long meanGapNanos;
 
+  private final NetworkFaults network;
   private @Nullable Poisonings poisonings;
   private boolean stopped;
 
@@ -34,7 +35,7 @@ public final class Nemesis {
     this.world = world;
     this.cluster = cluster;
     outages = new Outages(world, cluster, history);
-    var network = new NetworkFaults(world, cluster, clients, history, outages);
+    network = new NetworkFaults(world, cluster, clients, history, outages);
     var hosts = new HostFaults(world, cluster, clients.operator(), outages, history.jumps());
     data = new DataFaults(world, cluster, outages, hosts);
     waivers = new Waivers(world, cluster, clients.operator(), history, outages, hosts, data);
@@ -107,7 +108,7 @@ public final class Nemesis {
 
   /** From now on, the code throws now and then. */
   public void addBugs(Clients clients, History history) {
-    poisonings = new Poisonings(world, cluster, clients, history, outages);
+    poisonings = new Poisonings(world, cluster, clients, history, outages, network);
     int weight = 1 + mix.size() / 4;
     mix.addAll(Collections.nCopies(weight, new Kind("entries throw", poisonings::poisonEntries)));
     mix.addAll(

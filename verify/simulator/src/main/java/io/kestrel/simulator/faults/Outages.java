@@ -112,14 +112,6 @@ final class Outages {
         });
   }
 
-  /** The same for a fault that ends by itself. */
-  void disturbUntil(int site, BooleanSupplier over) {
-    history.mark(Fault.DISTURBED, site);
-    serving[site] = false;
-    disturbances[site]++;
-    when(over, () -> disturbances[site]--);
-  }
-
   boolean mayLoseADisk() {
     return IntStream.of(losses).sum() == 0;
   }

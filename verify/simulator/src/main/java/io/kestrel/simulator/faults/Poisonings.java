@@ -34,16 +34,24 @@ final class Poisonings {
   private final Clients clients;
   private final History history;
   private final Outages outages;
+  private final NetworkFaults network;
   private int bugs;
   private int looks;
   private int calmLooks = CALM_LOOKS;
 
-  Poisonings(World world, Cluster cluster, Clients clients, History history, Outages outages) {
+  Poisonings(
+      World world,
+      Cluster cluster,
+      Clients clients,
+      History history,
+      Outages outages,
+      NetworkFaults network) {
     this.world = world;
     this.cluster = cluster;
     this.clients = clients;
     this.history = history;
     this.outages = outages;
+    this.network = network;
     look();
   }
 
@@ -52,10 +60,32 @@ final class Poisonings {
         world.chance(0.2)
             ? Digits.NONE
             : TestSubscribers.packedImsi(world.between(0, clients.subscribers() - 1));
-    int sites = world.chance(0.6) ? Bugs.EVERYWHERE : world.between(1, Bugs.EVERYWHERE);
+    int sites = world.chance(0.5) ? Bugs.EVERYWHERE : world.between(1, Bugs.EVERYWHERE);
     world.trace(
         () -> "entries for " + key + " throw at the sites " + Integer.toBinaryString(sites));
     last(cluster.bugs().plant(key, _ -> true, sites, world.chance(0.5)));
+    if (world.chance(0.6)) {
+      int sound = Integer.numberOfTrailingZeros(~sites);
+      cutOffAtTheThrow(key, sound < SITES ? sound : world.between(0, SITES - 1));
+    }
+  }
+
+  /** The site falls silent just as it may have applied the entry, and acknowledged it. */
+  private void cutOffAtTheThrow(long key, int site) {
+    cluster
+        .bugs()
+        .onThrow(thrown -> {
+          if (thrown == key) {
+            cluster.bugs().onThrow(_ -> {});
+            world.after(world.roughly(MS, 100 * MS), () -> cutOff(site));
+          }
+        });
+  }
+
+  private void cutOff(int site) {
+    if (bugs > 0) {
+      network.isolateSite(site, world.roughly(500 * MS, 5 * SECOND));
+    }
   }
 
   void poisonRequests() {
@@ -77,9 +107,6 @@ final class Poisonings {
   private void last(Runnable cure) {
     bugs++;
     calmLooks = 0;
-    for (int site = 0; site < SITES; site++) {
-      outages.disturbUntil(site, this::isOver);
-    }
     outages.repairAfter(
         world.roughly(100 * MS, 6 * SECOND),
         () -> {

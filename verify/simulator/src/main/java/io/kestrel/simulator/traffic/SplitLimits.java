@@ -5,9 +5,11 @@ import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.diameter.Result;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.world.World;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The stated limits under which one AIR may fail in a split. */
@@ -41,7 +43,9 @@ final class SplitLimits {
   }
 
   boolean excuse(Event.Sent air, int resultCode, long nowNanos) {
-    if (resultCode == Result.TOO_BUSY.code()) {
+    if (isHitByABug(air)) {
+      return true;
+    } else if (resultCode == Result.TOO_BUSY.code()) {
       return false;
     }
     // An AIR that fails over spends its SEQs twice.
@@ -50,6 +54,16 @@ final class SplitLimits {
     return (outOfRoom && tuning.windowSeqs() < Tuning.DEFAULT.windowSeqs())
         || (resultCode == Result.AUTHENTICATION_DATA_UNAVAILABLE.code()
             && (asksForKeys(air) || wasShed(air, nowNanos)));
+  }
+
+  private boolean isHitByABug(Event.Sent air) {
+    if (cluster == null) {
+      return false;
+    }
+    Topology topology = cluster.topology();
+    long imsi = TestSubscribers.packedImsi(air.subject());
+    LongPredicate isNeighbour = key -> topology.partitionOf(key) == topology.partitionOf(imsi);
+    return cluster.bugs().excusesAnAir(air.site(), imsi, isNeighbour, air.nanos());
   }
 
   /** A replica behind slow links sends its AIRs on, and a full link is an overload. */
