@@ -101,7 +101,7 @@ public record RandomRun(
                 seed / FEED_EVERY % 2 == 1,
                 seed >= FIRST_TRUSTING_SEED));
     if (seed % UPGRADE_EVERY == 0 || seed % (2 * UPGRADE_EVERY) == 2) {
-      Release earlier = seed / (2 * UPGRADE_EVERY) % 2 == 0 ? BEFORE_PREVIOUS : Release.PREVIOUS;
+      Release earlier = seed / 40 % 2 == 0 ? BEFORE_PREVIOUS : Release.PREVIOUS;
       cluster.hosts().forEach(host -> host.install(earlier));
     }
     int subscribers = world.chance(0.5) ? world.between(4, 8) : 16;

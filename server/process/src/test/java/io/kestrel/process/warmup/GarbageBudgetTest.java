@@ -19,10 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Holds the way of an AIR, ULR, CLR and SRR to a budget, at three sites and the MMEs together. What
  * is allocated sets how often the collector pauses, and what survives sets for how long. The
- * budgets are for the tests' JVM, whose quick compiler removes no allocation, and for quiet cores,
- * so it runs only when it is named.
+ * budgets are for the tests' JVM, whose quick compiler removes no allocation.
  */
-class GarbageBenchmark {
+class GarbageBudgetTest {
   private static final int ATTACHES = 40_000;
   private static final long ALLOCATED_BYTES_AN_ATTACH = 7800;
   private static final long SURVIVING_BYTES = 2_300_000;
@@ -65,8 +64,11 @@ class GarbageBenchmark {
       objects = countObjects(ALL) - objects;
 
       assertThat(allocated / ATTACHES).as("allocated").isLessThan(ALLOCATED_BYTES_AN_ATTACH);
-      assertThat(surviving).as("bytes survived or promoted").isLessThan(SURVIVING_BYTES);
-      assertThat(objects).as("objects survived or promoted").isLessThan(SURVIVING_OBJECTS);
+      // These follow the longest turn, and so need quiet cores. KeptObjectsTest counts exactly.
+      if (Boolean.getBoolean("hss.benchmark")) {
+        assertThat(surviving).as("bytes survived or promoted").isLessThan(SURVIVING_BYTES);
+        assertThat(objects).as("objects survived or promoted").isLessThan(SURVIVING_OBJECTS);
+      }
     }
   }
 

@@ -35,9 +35,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** As {@link GarbageBenchmark}, for Cx and Sh. It counts three sites, but not their peers. */
+/** As {@link GarbageBudgetTest}, for Cx and Sh. It counts three sites, but not their peers. */
 @Timeout(300)
-class ImsGarbageBenchmark {
+class ImsGarbageBudgetTest {
   private static final int REGISTRATIONS = 10_000;
   private static final long BYTES_A_REQUEST = 11_500;
   private static final int PHONES_OF_A_PEER = 8;
