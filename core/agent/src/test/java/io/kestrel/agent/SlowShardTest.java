@@ -80,6 +80,7 @@ class SlowShardTest {
     rig.agent.stop(() -> {});
     run(3500, 0, _ -> 0);
     assertThat(mme.closed).isTrue();
+    assertThat(mme.isReadInFull).isTrue();
     assertThat(shardsByHopByHopId.size()).as("unanswered").isZero();
   }
 

@@ -33,6 +33,7 @@ final class TestPeer implements Connection {
   boolean isKeptRead;
   boolean delivers = true;
   boolean closed;
+  boolean isReadInFull;
   int lastId;
   long deadlineNanos;
   Consumer<Message> ifLate;
@@ -187,6 +188,11 @@ final class TestPeer implements Connection {
   @Override
   public boolean hasDelivered(long position) {
     return delivers;
+  }
+
+  @Override
+  public void readInFull() {
+    isReadInFull = true;
   }
 
   @Override

@@ -587,6 +587,7 @@ public final class PeerLink implements Peer.Handler {
     peer.poll();
     if (peer.endsWithin(LAST_CALL_NANOS)) {
       origins.leave();
+      connection().readInFull();
     }
     if (opened != null && peers.sendsAway(host())) {
       peer.disconnect(CutOff.REASON);

@@ -83,6 +83,9 @@ public interface Connection {
    */
   default void keepReading(boolean on) {}
 
+  /** From now on it no longer gives way to lighter peers while the thread is short of time. */
+  default void readInFull() {}
+
   /** False while the queue is long: hold back whatever can wait or be dropped. */
   boolean isWritable();
 

@@ -37,7 +37,7 @@ final class ReadShares {
 
   /** One connection's. */
   final class Share {
-    private final boolean givesWay;
+    private boolean givesWay;
     private int allowedBytes = MOST_BYTES;
     private int readBytes;
     private int usualBytes;
@@ -46,6 +46,10 @@ final class ReadShares {
 
     private Share(boolean givesWay) {
       this.givesWay = givesWay;
+    }
+
+    void stopGivingWay() {
+      givesWay = false;
     }
 
     /** How much more it may read in this turn. The first answer in a turn is never 0. */

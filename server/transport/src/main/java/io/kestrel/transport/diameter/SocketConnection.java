@@ -183,6 +183,11 @@ final class SocketConnection implements Connection, Watch.Watcher {
   }
 
   @Override
+  public void readInFull() {
+    share.stopGivingWay();
+  }
+
+  @Override
   public void keepReading(boolean on) {
     keepsReading = on;
     try {

@@ -83,6 +83,18 @@ class ReadSharesTest {
     assertThat(mmes).allMatch(mme -> mme.held == 0);
   }
 
+  @Test
+  void aConnectionThatIsEndingIsEmptiedHoweverSlowTheThread() {
+    nanosPerByte = 1000;
+    for (int turn = 0; turn < 20; turn++) {
+      turn(_ -> 50_000);
+    }
+    mmes.getLast().share.stopGivingWay();
+    turn(_ -> 0);
+    assertThat(mmes.getLast().held).isZero();
+    assertThat(mmes.get(100).held).isPositive();
+  }
+
   /** Each MME sends so many bytes. Returns how many were read. */
   private long turn(IntToLongFunction sent) {
     long read = IntStream.range(0, 200).mapToLong(i -> mmes.get(i).read(sent.applyAsLong(i))).sum();
