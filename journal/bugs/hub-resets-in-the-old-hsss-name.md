@@ -8,4 +8,4 @@
 
 **Fix.** The name of an HSS that we replace is guarded as ours is. On the default route, so is every name in our realms.
 
-**Test.** Two rows of `BorderTest.anHssResetsOnlyInItsOwnNames`.
+**Test.** `BorderTest.alsoOnTheDefaultRouteWhereItChoosesItsRealm`. My first test had no default route, and passed without the fix.

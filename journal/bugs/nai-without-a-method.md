@@ -8,4 +8,4 @@
 
 **Fix.** It is dropped only if it cannot be the IMSI's: the name has 16 digits, begins as no MCC does, or begins with 6 and fits its realm only without it.
 
-**Test.** `ApplicationRoutesTest`, in the requests that a range must read.
+**Test.** `ApplicationRoutesTest.aRangeReadsEachStandardIdentity`.

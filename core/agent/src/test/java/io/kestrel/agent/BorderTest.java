@@ -264,8 +264,6 @@ class BorderTest {
     "hub.hss.example, hss." + FRENCH + ", " + FRENCH + ", 20801, true",
     "hub.hss.example, hss." + FRENCH + ", " + FRENCH + ", 00101, false",
     "hub.hss.example, hss." + GERMAN + ", " + FRENCH + ", , false",
-    "hub.hss.example, front." + OURS + ", 3gppnetwork.org, , false",
-    "hub.hss.example, old.hss.example, hss.example, , false",
     "one.hss.example, one.hss.example, one.example, , true",
     "one.hss.example, hss." + FRENCH + ", " + FRENCH + ", , false",
     "one.hss.example, old.hss.example, one.example, , false",
@@ -285,6 +283,22 @@ class BorderTest {
     MessageWriter rsr = hss.request(Command.RESET).putText(Avp.DESTINATION_HOST, mme.host);
     hss.write(prefix == null ? rsr : rsr.putText(Avp.USER_ID, prefix));
     assertThat(mme.inbox).hasSize(passes ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hss." + FRENCH + ", " + FRENCH + ", true",
+    "front." + OURS + ", 3gppnetwork.org, false",
+    "old.hss.example, hss.example, false"
+  })
+  void alsoOnTheDefaultRouteWhereItChoosesItsRealm(String host, String realm, boolean passes) {
+    rig.agent.reconfigure(
+        settings(
+            RULES,
+            List.of(
+                Route.toHss("", "001019", "001019", List.of("old.hss.example")),
+                Route.toHss(Route.ANY_REALM, "", "", List.of("hub.hss.example")))));
+    anHssResetsOnlyInItsOwnNames("hub.hss.example", host, realm, null, passes);
   }
 
   @ParameterizedTest

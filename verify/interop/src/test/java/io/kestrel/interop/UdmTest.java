@@ -22,6 +22,7 @@ import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
 import io.kestrel.lab.Ports;
 import io.kestrel.operator.TraceCommand;
+import io.kestrel.testing.FailsOnlyWith;
 import io.kestrel.udm.NfRole;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * curl is the 5G core, and nghttpd its AMFs' callbacks and its NRF. The lab is this class's own,
@@ -170,6 +172,23 @@ class UdmTest {
         .content()
         .contains(":path: /nnrf-nfm/v1/nf-instances/")
         .doesNotContain("/amf2/imsi-" + phone.imsi());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/amf-registration-shows-a-false-radio.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the radio]")
+  void aReadOfARegistrationShowsItsRadio() throws Exception {
+    Phone phone = provision("0000000006");
+    String body =
+        "{'amfInstanceId':'amf-1','deregCallbackUri':'%s/gone','ratType':'NBIOT','guami':{'plmnId':{'mcc':'001','mnc':'01'},'amfId':'000001'}}"
+            .formatted(callback(phone, 1));
+    assertThat(curl(0, "PUT", registrationPath(phone), body).status).isEqualTo(201);
+
+    JsonNode read = curl(0, "GET", registrationPath(phone), "").json();
+
+    assertThat(read.get("ratType").asText()).as("the radio").isEqualTo("NBIOT");
   }
 
   @Test
