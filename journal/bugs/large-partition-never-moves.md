@@ -14,6 +14,8 @@
 - The records wait off the heap, and may grow to the size of the partition. They get there only if the changes are faster than the link or the sibling, and then a new image is the shorter way. The log says so.
 - A standby that falls over 4 MiB behind no longer begins again. It counts as missing until it has caught up, and a hand-over waits for that.
 
+**Measured.** In one run of the tester's case, the partition was home 25 s after the drain, and both standbys were back after 45 s. No request failed.
+
 **Cost.** A copy under load takes more of its shard's time. One that is barely faster than the changes can hold as much memory as its partition.
 
 **Tests.** `LargeTableOfIndsTest.aLargeReplicaMovesWhileItKeepsWriting`, and the planted bug `copy-races-a-small-backlog`.

@@ -19,6 +19,9 @@
 
 **Cost.** A recovery after a lost stand-in takes 2.4 ms longer for each 1,000 subscribers of a partition, and a retiree returns at about 200 MB a second. Both figures are computed. The count is one addition for each row that a request touches.
 
+**Measured.** With 2 million subscribers, five times the peak, a dead site and two cores a site, a request took 8.2, 8.1 and 8.2 µs before the count and the new ids of MMEs, and 8.2, 8.2 and 8.1 with them, in alternating runs on an EPYC.
+In the tester's case, with 2 million subscribers a shard under the storm, no request failed after the node's return, where 917,431 had. The rebuild before it took 18 s, in which 64,438 failed. That is one run. The other steps were not timed.
+
 **Left.** These are still one step. Each is applied as an entry, or decides on a whole state, so it needs a new entry or a new step of the log.
 
 | Step | Grows with |
