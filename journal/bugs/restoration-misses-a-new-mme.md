@@ -20,4 +20,4 @@ Listing each connection at once would only narrow the race, and would send a who
 
 **Test.** `RoutingTrapsTest.aPcscfsRestorationReachesANewlyConnectedMmeOnce`, with the planted bugs `restoration-is-offered-once` and `restoration-is-sent-again`.
 
-**Cost.** The IDR is still not owed as a notice is. It is lost with its agent, or if the MME is out of reach for 3 s.
+**Cost.** The IDR was still lost with its agent, or if the MME was out of reach for 3 s, until [it became a notice](restoration-is-not-owed.md).

@@ -95,6 +95,13 @@ class FeaturesTest {
   }
 
   @Test
+  void aPcscfsRestorationIsFlagged() {
+    Subscription same = Rig.subscription(Profile.DEFAULT);
+    rig.deliver(1, mme, 400 * MS, new Notice.Update(same, 0, List.of(), true));
+    assertThat(at(mme.read(), Avp.IDR_FLAGS).int32()).isEqualTo(1 << 8);
+  }
+
+  @Test
   void theEndOfSmsIsFlaggedAndEachRequestHasOurFeatures() {
     Subscription none = new Subscription(1, false, false, Encoder.bytesOf(FAST), List.of(), 0);
     rig.deliver(1, mme, 400 * MS, new Notice.Update(none, Notice.Update.SMS_WITHDRAWN, List.of()));

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param serverName the S-CSCF's, or empty
  * @param vector one with CK and IK as {@code io.kestrel.aka.Vector} lays it out, or empty
  * @param restorationInfo as {@link ImsRequest.Restoration} has it
- * @param mme the one that is to have the phone find another P-CSCF
+ * @param mme the one that is to have the phone find another P-CSCF. From level 10, that is owed as
+ *     a notice instead.
  */
 public record ImsAnswer(
     Outcome outcome,

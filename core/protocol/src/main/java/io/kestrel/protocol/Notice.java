@@ -64,10 +64,21 @@ public sealed interface Notice extends Encodable {
    * IDR, then a DSR if anything was withdrawn. It is answered when both are.
    *
    * @param withdrawn DSR-Flags (TS 29.272 7.3.25)
+   * @param restoresPcscf whether the phone is to find another P-CSCF (TS 23.380 5.4.2.1)
    */
-  record Update(Subscription subscription, int withdrawn, List<Integer> withdrawnContexts)
+  record Update(
+      Subscription subscription,
+      int withdrawn,
+      List<Integer> withdrawnContexts,
+      boolean restoresPcscf)
       implements Notice {
     public static final int SMS_WITHDRAWN = 1 << 13;
+
+    private static final int RESTORES_PCSCF = 1;
+
+    public Update(Subscription subscription, int withdrawn, List<Integer> withdrawnContexts) {
+      this(subscription, withdrawn, withdrawnContexts, false);
+    }
 
     /** Whether the MME is no longer registered for SMS. */
     public boolean withdrawsSms() {
@@ -76,7 +87,11 @@ public sealed interface Notice extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(2).put(subscription).putInt(withdrawn).putAll(withdrawnContexts, out::putInt);
+      out.putByte(2)
+          .put(subscription)
+          .putInt(withdrawn)
+          .putAll(withdrawnContexts, out::putInt)
+          .putAdded(RESTORES_PCSCF, restoresPcscf ? 1 : 0, 0);
     }
   }
 
@@ -236,7 +251,12 @@ public sealed interface Notice extends Encodable {
     int tag = in.getByte();
     return switch (tag) {
       case 1 -> Cancel.decode(in);
-      case 2 -> new Update(Subscription.decode(in), in.getInt(), in.getAll(Decoder::getInt));
+      case 2 ->
+          new Update(
+              Subscription.decode(in),
+              in.getInt(),
+              in.getAll(Decoder::getInt),
+              in.getAdded(Update.RESTORES_PCSCF, 0) != 0);
       case 3 ->
           new Alert(
               in.getLong(), in.getLong(), (int) in.getAdded(Alert.AVAILABLE_UNTIL, Alert.NO_TIME));

@@ -284,7 +284,15 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
+  public void restorePcscf(Applying entry, int row) {
+    registrations.update(row, entry, Withdrawn.FAILED_PCSCF);
+  }
+
+  @Override
   public void onRegisteredInIms(Applying entry, int row) {
+    if (entry.since(Level.V10)) {
+      notices.onPcscfFound(subscribers.imsi(row));
+    }
     messageWaiting.byGateway.onReturn(row, entry);
   }
 

@@ -189,7 +189,8 @@ public final class Records {
         yield new Notice.Update(
             now,
             gone.dsrFlags(mme == null ? TariffFeatures.NONE : mme.features()),
-            gone.contexts());
+            gone.contexts(),
+            owed.withdrawn().hasPcscf());
       }
       default -> throw new IllegalArgumentException("other parts build their own notices");
     };

@@ -136,6 +136,10 @@ public final class Assignments {
     if (replacesRestorationInfo(sar)) {
       state.restorationInfo.put(row, sar.restoration().info());
     }
+    if (mme != null && entry.since(V10)) {
+      state.eps.restorePcscf(entry, row);
+      return ImsAnswer.of(profile);
+    }
     if (mme != null) {
       return ImsAnswer.restoringPcscf(profile, mme.host());
     }

@@ -380,6 +380,11 @@ public final class NoticeTable {
     }
   }
 
+  /** Of an update that is owed. */
+  void forgetPcscf(int row) {
+    withdrawn.put(row, withdrawn.get(row).withoutPcscf());
+  }
+
   /** Of an RTR that is owed. */
   void mark(int row, Withdrawn mark) {
     withdrawn.put(row, withdrawn.get(row).and(mark));

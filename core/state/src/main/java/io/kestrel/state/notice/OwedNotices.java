@@ -464,7 +464,16 @@ public final class OwedNotices {
     follow(table.findForMme(imsi, hostKey));
   }
 
-  /** The same for its AMF. */
+  /** The phone has a P-CSCF again, and a further restoration would drop its calls. */
+  public void onPcscfFound(long imsi) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      if (table.isOwed(row) && table.kind(row) == Owed.Kind.UPDATE) {
+        table.forgetPcscf(row);
+      }
+    }
+  }
+
+  /** As {@link #onRenewed}, for an AMF. */
   public void onRenewedAtAmf(long imsi) {
     for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
       if (table.kind(row) == Owed.Kind.AMF_DATA) {

@@ -40,6 +40,7 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   private static final int DENY_5G = 1 << 18;
   private static final int AMFS = 1 << 17;
   private static final int AAA_SERVERS = 1 << 16;
+  private static final int PCSCF = 1 << 15;
 
   /** With RAT-Types from 1004 to 1007, bits 19 to 22 stand for the eDRX of single radios. */
   private static final int RAT_TYPE_TO_BIT = 19 - 1004;
@@ -56,6 +57,9 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   private static final int OF_PROFILE = PERIODIC_TIMER | flagsOf(_ -> true);
 
   public static final Withdrawn NOTHING = new Withdrawn(0, List.of());
+
+  /** The phone is to give up its P-CSCF, which has failed. */
+  public static final Withdrawn FAILED_PCSCF = new Withdrawn(PCSCF, List.of());
 
   public Withdrawn(int flags, List<Integer> contexts) {
     this(flags, contexts, 0);
@@ -146,6 +150,14 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   /** Whether the MME holds something that the profile lacks, and that no DSR can withdraw. */
   public boolean needsNewAttach(Profile now) {
     return (flags & (RFSP | DENY_5G) & ~withoutDsr(now)) != 0;
+  }
+
+  public boolean hasPcscf() {
+    return (flags & PCSCF) != 0;
+  }
+
+  Withdrawn withoutPcscf() {
+    return new Withdrawn(flags & ~PCSCF, contexts, silences);
   }
 
   public boolean hasSms() {

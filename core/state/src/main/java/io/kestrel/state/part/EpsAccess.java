@@ -84,6 +84,9 @@ public interface EpsAccess {
   /** The IP-SM-GW that has registered the subscriber, or that its profile names: one or none. */
   List<NodeRegistration> gatewayOf(int row);
 
+  /** Has the serving MME make the phone find another P-CSCF. */
+  void restorePcscf(Applying entry, int row);
+
   /** An S-CSCF has registered the phone, or refreshed that. */
   void onRegisteredInIms(Applying entry, int row);
 

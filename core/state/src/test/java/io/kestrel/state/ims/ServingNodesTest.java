@@ -37,8 +37,10 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.UdmRequest;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What every kind of serving node gets, shown on the IP-SM-GW and the AAA server. */
 class ServingNodesTest {
@@ -257,6 +259,26 @@ class ServingNodesTest {
     user.answerAtOnce(CopyOutcome.ACCEPTED);
     user.succeed(sar("fourth"));
     assertThat(user.owed()).extracting(Owed::kind).contains(Owed.Kind.AAA_PUSH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/gateway-crosses-its-notice.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the MME's own gateway]")
+  void andAlsoIfThatNoticeWasForAnotherChange() {
+    attachAndRegister();
+    user.succeed(nor("first"));
+    user.answer(CopyOutcome.ACCEPTED);
+    user.answer(CopyOutcome.ACCEPTED);
+    PeerReport onItsWay = nor("second");
+    user.succeed(new ImsRequest.SetStnSr(user.user(), false, Digits.pack("99")));
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.succeed(onItsWay);
+    assertThat(user.owed())
+        .extracting(Owed::kind)
+        .as("the MME's own gateway")
+        .contains(Owed.Kind.UPDATE);
   }
 
   @Test

@@ -49,7 +49,7 @@ public final class MmeRequests {
             done);
   }
 
-  /** Has the phone register in the IMS again. */
+  /** Has the phone register in the IMS again, until the cluster is finalized to level 10. */
   public void restorePcscf(Host mme, long imsi) {
     peers.get().tell(mme, Command.INSERT_SUBSCRIBER_DATA, body(imsi, PCSCF_RESTORATION));
   }

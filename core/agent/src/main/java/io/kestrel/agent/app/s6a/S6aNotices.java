@@ -18,6 +18,7 @@ final class S6aNotices {
   private static final int CLR_OVER_S6A = 1;
   private static final int REATTACH_REQUIRED = 1 << 1;
   private static final int REMOVE_SMS_REGISTRATION = 1 << 6;
+  private static final int PCSCF_RESTORATION = 1 << 8;
 
   private S6aNotices() {}
 
@@ -34,8 +35,11 @@ final class S6aNotices {
   static void update(
       Outbox out, long imsi, Notice.Update update, SubscriptionEncoder subscriptions) {
     MessageWriter idr = begin(out, Command.INSERT_SUBSCRIBER_DATA, imsi).putEncoded(Features.OURS);
-    if (update.withdrawsSms()) {
-      idr.putInt32(Avp.IDR_FLAGS, REMOVE_SMS_REGISTRATION);
+    int flags =
+        (update.withdrawsSms() ? REMOVE_SMS_REGISTRATION : 0)
+            | (update.restoresPcscf() ? PCSCF_RESTORATION : 0);
+    if (flags != 0) {
+      idr.putInt32(Avp.IDR_FLAGS, flags);
     }
     subscriptions.putChanged(idr, update.subscription());
     out.send(idr);
