@@ -116,7 +116,6 @@ At first a replica ignored evidence on those numbers. Now [no notice leaves befo
 
 ## What is left
 
-- A copy's timeout runs inside whatever entry comes next. A bug there blames that entry's subscriber, and the next, up to the limit.
 - A bug in reading a snapshot ends the process as before, and so does one in copying a retiree that returns. One in writing a snapshot raises no alarm of its own: the log has the stack, and `bugs_contained_total` rises.
 - While a replica cannot rebuild its state from its own disk, and no other site has one to give, its shard writes no checkpoints, so its log grows.
 - A partition that waits refuses backups, since they need every partition.

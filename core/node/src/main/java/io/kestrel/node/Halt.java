@@ -54,6 +54,7 @@ final class Halt {
   /** Null if it has halted by the mark of an earlier run, whose release may have been another. */
   private @Nullable String fault;
 
+  private long expiringImsi;
   private @Nullable Reload reload;
   private boolean hasTriedReload;
   private Mark saving = Mark.NONE;
@@ -106,6 +107,7 @@ final class Halt {
     }
     Inquest begun = begin();
     fault = Bulkhead.describe(thrown);
+    expiringImsi = partition.log.state().notices.expiringImsi();
     context.count(Stat.ENTRIES_FAILED);
     shard.say.accept("partition " + partition.id() + " halts at " + Halts.nameOf(begun));
     if (begun.isAtAVerdict()) {
@@ -297,7 +299,7 @@ final class Halt {
       giveWord(current);
     } else if (replica.settled().index() == replica.lastIndex()
         && (orderedIndex == current.index || !needsAnOrder(current))) {
-      deciding.submit(new Command.SetAside(current.index, replica.lastIndex() + 1));
+      deciding.submit(new Command.SetAside(current.index, replica.lastIndex() + 1, expiringImsi));
     }
   }
 

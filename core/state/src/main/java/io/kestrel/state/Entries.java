@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.FatalException;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Applying;
@@ -88,9 +89,9 @@ public final class Entries {
         level.require(Level.V10);
         yield out.putByte(93).putLong(imsi);
       }
-      case Command.SetAside(long index, long ownIndex) -> {
-        level.require(Level.V9);
-        yield out.putByte(91).putLong(index).putLong(ownIndex);
+      case Command.SetAside(long index, long ownIndex, long expiringImsi) -> {
+        level.require(Level.V10);
+        yield out.putByte(96).putLong(index).putLong(ownIndex).putLong(expiringImsi);
       }
       case Command.Resume(long index, boolean discards) -> {
         level.require(Level.V9);
@@ -158,7 +159,8 @@ public final class Entries {
               in.getByte(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getByte());
       case 95 -> new Command.Retry(in.getByte(), in.getLong());
       case 93 -> new Command.Withhold(in.getLong());
-      case 91 -> new Command.SetAside(in.getLong(), in.getLong());
+      case 91 -> new Command.SetAside(in.getLong(), in.getLong(), Digits.NONE);
+      case 96 -> new Command.SetAside(in.getLong(), in.getLong(), in.getLong());
       case 92 -> new Command.Resume(in.getLong(), in.getBoolean());
       case 80 -> new Command.ReportDigest(in.getByte(), in.getLong(), Sums.decode(in));
       case 81 -> new Command.Bury(in.getAll(Decoder::getLong));

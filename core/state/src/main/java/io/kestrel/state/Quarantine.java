@@ -171,8 +171,14 @@ public final class Quarantine implements Withholding {
   /** Call it before the entry that a verdict further on in the log has set aside. */
   void open(Command.SetAside verdict, Command faulty) {
     long key = faulty instanceof Command.Resume ? ATTEMPT : keyOf(faulty);
+    boolean timedOut = verdict.expiringImsi() != Digits.NONE;
     cases.add(
-        new Case(verdict.index(), verdict.ownIndex(), key, faulty.kind(), new ArrayDeque<>()));
+        new Case(
+            verdict.index(),
+            verdict.ownIndex(),
+            timedOut ? verdict.expiringImsi() : key,
+            timedOut ? "TIMEOUT" : faulty.kind(),
+            new ArrayDeque<>()));
   }
 
   /**
@@ -189,7 +195,7 @@ public final class Quarantine implements Withholding {
         if (index > one.verdictIndex) {
           return Refusal.BUSY.answer();
         }
-        if (one.hasSubject()) {
+        if (one.hasSubject() && one.stops(key)) {
           int start = entry.position();
           one.kept.add(
               Entries.peek(entry, times) instanceof Command.Register ulr

@@ -263,8 +263,10 @@ public sealed interface Command {
    * The verdict on an entry that no site has applied. From level 9 on.
    *
    * @param ownIndex where it must stand to count, since it rests on all entries before it
+   * @param expiringImsi if the entry threw in the timeout of this subscriber's notice, that one is
+   *     set aside in place of the entry's own. It is {@link Digits#NONE} before level 10.
    */
-  record SetAside(long index, long ownIndex) implements Command {}
+  record SetAside(long index, long ownIndex, long expiringImsi) implements Command {}
 
   /** Takes up the next entry that was kept with the one at this index. From level 9 on. */
   record Resume(long index, boolean discards) implements Command {}

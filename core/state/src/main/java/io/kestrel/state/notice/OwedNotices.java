@@ -108,6 +108,7 @@ public final class OwedNotices {
   private long leftAnswerIndex;
   private boolean leftPurged;
 
+  private long expiringImsi = Digits.NONE;
   private Listener listener;
   private final NoticeFetch fetch;
   private final ShardTables tables;
@@ -547,9 +548,32 @@ public final class OwedNotices {
     provisionalId = 0;
     tellsNewRowsApart = entry.since(V8);
     while (hasCopyUpTo(entry.quietIndex())) {
-      tables.trip(ShardTables.Spot.TIMEOUT, Digits.NONE);
-      end(copies.firstId(), CopyOutcome.UNANSWERED, entry);
+      expire(copies.firstId(), entry);
     }
+  }
+
+  /** If an entry has thrown in a copy's timeout, that copy's IMSI, and else {@link Digits#NONE}. */
+  public long expiringImsi() {
+    return expiringImsi;
+  }
+
+  private void expire(long id, Applying entry) {
+    if (copies.isFresh(id)) {
+      table.moveIn(id);
+    }
+    int row = copies.row(id);
+    expiringImsi = table.imsi(row);
+    if (!entry.spares(expiringImsi)) {
+      tables.trip(ShardTables.Spot.TIMEOUT, Digits.NONE);
+      endInTable(id, CopyOutcome.UNANSWERED, entry);
+    } else if (table.isOwed(row)) {
+      copies.remove(id);
+      listener.onWaiting(row, CopyOutcome.UNANSWERED, false);
+    } else {
+      copies.remove(id);
+      table.remove(row);
+    }
+    expiringImsi = Digits.NONE;
   }
 
   /** Authorises a copy for each new debt. */

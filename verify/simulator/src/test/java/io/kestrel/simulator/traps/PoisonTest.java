@@ -25,7 +25,6 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.ShardTables.Spot;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -33,7 +32,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An entry makes the code throw. No process ends, and its subscriber alone is refused. */
 class PoisonTest {
@@ -601,8 +599,6 @@ class PoisonTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/one-bug.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("Bob's ULR")
   void aBugInTheTimeoutOfANoticeSetsNoOtherSubscriberAside() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
@@ -614,6 +610,8 @@ class PoisonTest {
         s.run(1000);
       }
       assertThat(s.await(s.second.register(BOB, A)).succeeded()).as("Bob's ULR").isTrue();
+      s.run(30_000);
+      assertThat(s.replica(A).faults()).extracting(EntryFault::key).containsExactly(imsi(ALICE));
       resume(s, cure);
     });
   }
