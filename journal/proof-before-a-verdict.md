@@ -34,12 +34,11 @@ In these cases a partition now authenticates, and refuses registrations, texts a
 | Case | 0.9.0 | Now it waits for |
 |---|---|---|
 | The third site fell silent less than 0.4 s before the entry, or after it | Went on after a minute | That site, a release without the bug, or a waiver |
-| Beside a dead site, the entry comes in an owner's first 0.4 s, in which it sends blindly | Went on in seconds | The same |
 | A site restarts with the bug between its halt and its word, which takes 1 to 3 s at full size | Went on in seconds | A release without the bug, or that site's waiver |
 | The upgrade is not finalized | Went on at level 9 | `hss cluster finalize`, or a rollback |
 | One of two halted sites dies just as the third returns | Went on if the third could apply the entry | The dead site, or its waiver |
 
-A site that was dead before the entry costs nothing, and neither do three live sites. A site that returns after a verdict copies the partition's state, where it used to take entries.
+A site that was dead before the entry costs nothing, and neither do three live sites. For that, a new owner sends no entries to a site that it does not reach until that has answered, which delays a site behind a cut link by one round trip. A site that returns after a verdict copies the partition's state, where it used to take entries.
 
 A waiver used to be refused while a partition had an owner. A halted partition now counts as waiting for the one silent site that it lacks proof of.
 

@@ -183,7 +183,8 @@ final class Progress {
    */
   void stream() {
     needsState |= sentIndex < Math.max(hardState.log.baseIndex(), applier.embargo.setAsideIndex());
-    if (needsState || !isInTouch()) {
+    // Nobody could prove that a silent site has not applied what it was sent in the dark.
+    if (needsState || !isInTouch() || (heardNanos == openedNanos && !env.reaches(site))) {
       return;
     }
     long readyIndex = peers.counts(site) ? hardState.durableIndex() : hardState.commitIndex();

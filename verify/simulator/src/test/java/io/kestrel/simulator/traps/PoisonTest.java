@@ -144,6 +144,21 @@ class PoisonTest {
     });
   }
 
+  @Test
+  void evenIfTheEntryIsTheFirstOfANewOwner() {
+    tell(s -> {
+      s.node(C).kill();
+      s.run(1000);
+      Runnable cure = poison(s, ALICE, EVERYWHERE, true);
+      s.operator.call(A, new Maintenance.Drain(0, A, true));
+      s.world.runUntil(() -> s.replica(B).owner() == B, SECOND);
+      s.assertFails(s.second.register(ALICE, B));
+      awaitSetAside(s, List.of(A, B));
+      resume(s, cure);
+      s.succeed(s.operator.call(A, new Maintenance.Drain(0, A, false)));
+    });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1 << A, 1 << B, 1 << A | 1 << B, 1 << B | 1 << C})
   void aSiteThatCanApplyItCarriesThePartitionAndNobodyIsSetAside(int sites) {
