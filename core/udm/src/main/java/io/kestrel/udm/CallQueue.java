@@ -44,6 +44,11 @@ final class CallQueue {
     sequels.add(once(exchange, request, done));
   }
 
+  /** Makes a write once, ahead of all that waits. */
+  void tryOnce(Exchange exchange, UdmRequest request, Consumer<Answer> done) {
+    repeater.call(request, client.nowNanos(), guarded(exchange, done));
+  }
+
   /** Repeats a call for as long as its caller waits. A refusal ends the exchange. */
   void insist(Exchange exchange, UdmRequest request, Consumer<Answer> succeeded) {
     insist(exchange, request, null, succeeded);

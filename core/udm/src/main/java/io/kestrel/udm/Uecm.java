@@ -4,6 +4,7 @@ import static io.kestrel.udm.CommonData.required;
 
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Amf;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NodeRegistration;
@@ -167,29 +168,42 @@ final class Uecm {
   /** Only its gateway is stored, which an MME needs to keep the phone's address. */
   void registerSmf(Exchange exchange) {
     var asked = JsonIn.readObject(exchange.request.body(), new OfSmf());
-    byte[] stored =
+    HttpResponse withGateway = created(exchange, asked, asked.gateway);
+    HttpResponse without = created(exchange, asked, "");
+    String apn = asked.emergency ? "" : SubscriptionData.networkIdentifier(asked.dnn);
+    boolean stores = asked.emergency ? world.client.level().atLeast(Level.V10) : !apn.isEmpty();
+    if (asked.gateway.isEmpty() || !stores) {
+      exchange.end(without);
+      return;
+    }
+    var host = new Host(asked.gateway, Syntax.realmOf(asked.gateway));
+    var request =
+        new UdmRequest.StoreGateway(
+            exchange.imsi,
+            new PdnGateway(apn, 0, List.of(), host, ""),
+            senders.of(exchange.request, asked.instanceId));
+    if (asked.emergency) {
+      // Nothing may fail an emergency call, so the body alone says whether it can move.
+      world.calls.tryOnce(
+          exchange,
+          request,
+          answer -> exchange.end(answer instanceof Answer.Refused ? without : withGateway));
+    } else {
+      world.calls.insist(exchange, request, _ -> exchange.end(withGateway));
+    }
+  }
+
+  private static HttpResponse created(Exchange exchange, OfSmf asked, String gateway) {
+    return HttpResponse.created(
+        exchange.uri(),
         JsonOut.ofObject(out -> {
           out.put("smfInstanceId", required(asked.instanceId, "smfInstanceId"))
               .put("pduSessionId", asked.session)
               .object("singleNssai", _ -> CommonData.putSlice(out, asked.slice.key()))
               .put("dnn", asked.dnn)
-              .put("pgwFqdn", asked.gateway);
+              .put("pgwFqdn", gateway);
           CommonData.putPlmn(out, asked.plmn.digits());
-        });
-    HttpResponse created = HttpResponse.created(exchange.uri(), stored);
-    String apn = asked.emergency ? "" : SubscriptionData.networkIdentifier(asked.dnn);
-    boolean stores = asked.emergency ? world.client.level().atLeast(Level.V10) : !apn.isEmpty();
-    if (asked.gateway.isEmpty() || !stores) {
-      exchange.end(created);
-      return;
-    }
-    var host = new Host(asked.gateway, Syntax.realmOf(asked.gateway));
-    var gateway = new PdnGateway(apn, 0, List.of(), host, "");
-    world.calls.insist(
-        exchange,
-        new UdmRequest.StoreGateway(
-            exchange.imsi, gateway, senders.of(exchange.request, asked.instanceId)),
-        _ -> exchange.end(created));
+        }));
   }
 
   void registerSmsf(Exchange exchange) {

@@ -227,6 +227,21 @@ class UecmTest {
   }
 
   @Test
+  void anEmergencySessionNeverFailsAndItsAnswerShowsOnlyAStoredGateway() {
+    String path = "/nudm-uecm/v1/" + SUPI + "/registrations/smf-registrations/5";
+    String body =
+        "{'smfInstanceId':'s','pduSessionId':5,'singleNssai':{'sst':1},'plmnId':{'mcc':'001','mnc':'01'},'emergencyServices':true,'pgwFqdn':'pgw.example'}";
+    for (Answer answer :
+        List.of(Answer.DONE, Refusal.BUSY.answer(), Refusal.USER_UNKNOWN.answer())) {
+      var stream = rig.ask("PUT", path, body);
+      assertThat(((UdmRequest.StoreGateway) rig.reply(answer)).gateway().isForEmergency()).isTrue();
+      assertThat(stream.response).extracting(HttpResponse::status).isEqualTo(201);
+      assertThat(parse(stream.response.body()).has("pgwFqdn"))
+          .isEqualTo(answer instanceof Answer.Done);
+    }
+  }
+
+  @Test
   void aCopyOfANoticeEndsOnlyOnEvidence() {
     var notice =
         new Notice.AmfDeregistration(CALLBACK, Notice.AmfDeregistration.Reason.TO_EPS_MOBILITY);
