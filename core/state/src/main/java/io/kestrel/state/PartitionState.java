@@ -225,11 +225,13 @@ public final class PartitionState {
   }
 
   /** Whatever else must follow a subscriber's life, such as another part, is told from here. */
-  private void onSubscriber(Applying entry, int row, Changes.Event event) {
+  private void onSubscriber(Applying entry, int row, Changes.Event event, boolean isCopy) {
     boolean endsKeys = event == Changes.Event.KEYS_REPLACED || event == Changes.Event.DELETED;
     if (!entry.since(Level.V10)) {
       ims.scscfNotices.review(entry, row);
       serving.earlier.onSubscriber(entry, row, endsKeys);
+    } else if (isCopy) {
+      eps.nodes.onCopied(entry, row, endsKeys);
     } else if (endsKeys) {
       eps.nodes.onSimEnded(entry, row);
     } else {

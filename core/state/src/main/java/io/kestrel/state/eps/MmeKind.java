@@ -6,6 +6,7 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.part.NodeKind;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * The MME's column of the table. A write may be refused for want of room for its cancels, and an
@@ -21,6 +22,9 @@ final class MmeKind implements NodeKind {
 
   @Override
   public void onChanged(Applying entry, int row) {}
+
+  @Override
+  public void onCopied(Applying entry, int row, boolean rekeyed) {}
 
   @Override
   public void onSimEnded(Applying entry, int row) {}
@@ -39,6 +43,12 @@ final class MmeKind implements NodeKind {
   @Override
   public void onCutOffDue(Applying entry, int row, boolean revoked) {
     state.unlocated.tellAll(row, entry);
+  }
+
+  /** {@link Unlocated} holds the cut-offs that wait for it, which come to {@link #onCutOffDue}. */
+  @Override
+  public boolean onTakenOver(Applying entry, IntPredicate rows) {
+    return true;
   }
 
   /** {@link CatalogueChanges} and {@link HomeSweep} begin sweeps of the rows that it concerns. */

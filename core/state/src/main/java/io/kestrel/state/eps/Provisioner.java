@@ -116,7 +116,7 @@ final class Provisioner {
     boolean rekeyed = table.keysFingerprint(row) != formerKeys;
     Event ofKeys = rekeyed ? Event.KEYS_REPLACED : Event.KEYS_WRITTEN;
     Event change = wanted.keys().length > 0 ? ofKeys : Event.CHANGED;
-    state.changes.onSubscriber(entry, row, created ? Event.ADDED : change);
+    state.changes.onSubscriber(entry, row, created ? Event.ADDED : change, request.routedAway());
     Kind kind = rekeyed ? Kind.REKEYED : Kind.CHANGED;
     state.feed.onSubscriber(entry, row, created ? Kind.ADDED : kind);
     return new Answer.Stored(table.version(row), created);
@@ -150,7 +150,7 @@ final class Provisioner {
     }
     if (outcome instanceof Answer.Done) {
       if (existed || !entry.since(Level.V8)) {
-        state.changes.onSubscriber(entry, row, Event.DELETED);
+        state.changes.onSubscriber(entry, row, Event.DELETED, false);
       }
       state.feed.onSubscriber(entry, row, Kind.DELETED);
     }
@@ -514,6 +514,7 @@ final class Provisioner {
       state.registrations.update(row, entry, unswept == null ? withdrawn : withdrawn.and(unswept));
       if (entry.since(Level.V10)) {
         Withdrawn lost = Withdrawn.between(whole, state.profileOf(row), entry);
+        lost = wanted.barred() && !before.barred() ? lost.and(Withdrawn.OTHER_NODES) : lost;
         tellLostNodes(row, entry, ofPlan == null ? lost : lost.and(ofPlan));
       }
     }

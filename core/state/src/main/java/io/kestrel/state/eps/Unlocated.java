@@ -264,6 +264,9 @@ final class Unlocated {
         }
       }
     }
+    if (entry.since(V10) && !state.nodes.onTakenOver(entry, row -> takesOver(reset, row))) {
+      return Refusal.BUSY.answer();
+    }
     endWait(routed, row -> takesOver(reset, row));
     return Answer.DONE;
   }

@@ -84,7 +84,7 @@ public final class Assignments {
     boolean inherits =
         !stays
             && state.table.isReassigning(row)
-            && (sar.type().asksForProfile() || sar.type().isDeregistration());
+            && (sar.type().asksForProfile() || mayEndAnothers(entry, sar.type()));
     if (sar.type() == AssignmentType.NO_ASSIGNMENT) {
       if (inherits && entry.since(V10)) {
         // It has the profile from now on, so it must hear of each change.
@@ -146,6 +146,14 @@ public final class Assignments {
     return sar.type().asksForProfile()
         ? ImsAnswer.of(sar.wantsProfile() ? profile : profile.bare())
         : Outcome.SUCCESS.answer();
+  }
+
+  /** Only the phone's own word is sure to be news. A timer may be that of a former S-CSCF. */
+  private static boolean mayEndAnothers(Applying entry, AssignmentType type) {
+    return entry.since(V10)
+        ? type == AssignmentType.USER_DEREGISTRATION
+            || type == AssignmentType.USER_DEREGISTRATION_STORE_SERVER_NAME
+        : type.isDeregistration();
   }
 
   /** Whether this S-CSCF has the subscriber, and no I-CSCF has given it up. */

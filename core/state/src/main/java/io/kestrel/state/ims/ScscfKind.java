@@ -7,6 +7,7 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.part.NodeKind;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * The S-CSCF's column of the table. One that was lost track of gets no RTR, since Kamailio answers
@@ -21,6 +22,15 @@ final class ScscfKind implements NodeKind {
 
   @Override
   public void onChanged(Applying entry, int row) {
+    state.scscfNotices.review(entry, row);
+  }
+
+  /** Cx follows no route, so one that is stored hears of the change at once. */
+  @Override
+  public void onCopied(Applying entry, int row, boolean rekeyed) {
+    if (rekeyed && state.table.scscf(row) == null && state.hasNewKeys(row)) {
+      state.table.noteKeys(row, state.subscribers.keysFingerprint(row));
+    }
     state.scscfNotices.review(entry, row);
   }
 
@@ -47,6 +57,11 @@ final class ScscfKind implements NodeKind {
   /** Cx follows no route, so the stored one has heard of the cut-off at once. */
   @Override
   public void onCutOffDue(Applying entry, int row, boolean revoked) {}
+
+  @Override
+  public boolean onTakenOver(Applying entry, IntPredicate rows) {
+    return true;
+  }
 
   @Override
   public void onEdit(Applying entry) {

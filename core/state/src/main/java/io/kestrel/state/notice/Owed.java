@@ -119,6 +119,9 @@ public record Owed(
   /** How an AMF's withdrawal says that the phone had already moved on. */
   public static final Withdrawn LEFT = new Withdrawn(2, List.of());
 
+  /** How a withdrawal says that it holds whatever the record says by then, as after new keys. */
+  public static final Withdrawn REVOKED = new Withdrawn(4, List.of());
+
   /**
    * Whether it is a cancel of which a copy has failed. Most end at once, and no backup hears of
    * those.

@@ -101,6 +101,11 @@ public final class ScscfDebts {
     table.mark(row, Owed.PURGED);
   }
 
+  /** See {@link Owed#REVOKED}. */
+  public void markRevoked(Owed rtr) {
+    table.mark(notices.find(rtr.imsi(), rtr.id()), Owed.REVOKED);
+  }
+
   /** Whether an RTR holds a request back, and its last copy has ended without an acceptance. */
   public boolean hasFailed(Owed rtr) {
     int row = notices.find(rtr.imsi(), rtr.id());

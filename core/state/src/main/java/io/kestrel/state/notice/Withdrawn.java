@@ -58,6 +58,9 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
 
   public static final Withdrawn NOTHING = new Withdrawn(0, List.of());
 
+  /** What a bar takes: see {@link #lostKinds}. */
+  public static final Withdrawn OTHER_NODES = new Withdrawn(AMFS | AAA_SERVERS, List.of());
+
   /** The phone is to give up its P-CSCF, which has failed. */
   public static final Withdrawn FAILED_PCSCF = new Withdrawn(PCSCF, List.of());
 
@@ -84,7 +87,10 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
             && !after.roamingRule().equals(before.roamingRule());
     boolean amfs =
         allows(before, Attribute.DENY_5G) && (roamsLess || !allows(after, Attribute.DENY_5G));
-    boolean servers = allows(before, Attribute.DENY_WIFI) && !allows(after, Attribute.DENY_WIFI);
+    boolean servers =
+        allows(before, Attribute.DENY_WIFI)
+            && ((roamsLess && before.roamingRule().equals("true"))
+                || !allows(after, Attribute.DENY_WIFI));
     return (amfs ? AMFS : 0) | (servers ? AAA_SERVERS : 0);
   }
 

@@ -15,6 +15,10 @@ public interface Changes {
     DELETED
   }
 
-  /** The row is as the entry has left it. */
-  void onSubscriber(Applying entry, int row, Event event);
+  /**
+   * The row is as the entry has left it.
+   *
+   * @param isCopy whether it is a put for an IMSI that is routed to another HSS
+   */
+  void onSubscriber(Applying entry, int row, Event event, boolean isCopy);
 }

@@ -5,6 +5,7 @@ import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.state.entry.Applying;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * What one kind of serving node does at each event in a subscriber's life. No method has a default,
@@ -14,12 +15,15 @@ public interface NodeKind {
   /** A put has left the SIM as it was. It may bring a bar, a number, a tariff or a swap. */
   void onChanged(Applying entry, int row);
 
+  /** A put copies what another HSS has enforced itself, since the IMSI is routed there. */
+  void onCopied(Applying entry, int row, boolean rekeyed);
+
   /** New keys, or a deletion, also that of a subscriber whom a restore has lost. */
   void onSimEnded(Applying entry, int row);
 
   /**
-   * A new tariff forbids some nodes of these kinds. Returns whether it has told any but the stored
-   * one, which hears of every change.
+   * A bar or a new tariff forbids some nodes of these kinds. Returns whether it has told any but
+   * the stored one, which hears of every change.
    */
   boolean onAccessLost(Applying entry, int row, Set<NodeRegistration.Kind> kinds);
 
@@ -31,6 +35,9 @@ public interface NodeKind {
    * the phone.
    */
   void onCutOffDue(Applying entry, int row, boolean revoked);
+
+  /** A Reset takes these rows over. Returns false if too many notices are owed to finish. */
+  boolean onTakenOver(Applying entry, IntPredicate rows);
 
   /** The catalogue or the list of home networks has changed. */
   void onEdit(Applying entry);

@@ -6,6 +6,7 @@ import io.kestrel.state.entry.Applying;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Takes each event to every {@link NodeKind}. See journal/table-of-nodes.md. */
 public final class Nodes implements NodeKind {
@@ -21,6 +22,13 @@ public final class Nodes implements NodeKind {
   public void onChanged(Applying entry, int row) {
     for (int i = 0; i < kinds.size(); i++) {
       kinds.get(i).onChanged(entry, row);
+    }
+  }
+
+  @Override
+  public void onCopied(Applying entry, int row, boolean rekeyed) {
+    for (int i = 0; i < kinds.size(); i++) {
+      kinds.get(i).onCopied(entry, row, rekeyed);
     }
   }
 
@@ -48,6 +56,11 @@ public final class Nodes implements NodeKind {
   @Override
   public void onCutOffDue(Applying entry, int row, boolean revoked) {
     kinds.forEach(each -> each.onCutOffDue(entry, row, revoked));
+  }
+
+  @Override
+  public boolean onTakenOver(Applying entry, IntPredicate rows) {
+    return kinds.stream().allMatch(each -> each.onTakenOver(entry, rows));
   }
 
   @Override

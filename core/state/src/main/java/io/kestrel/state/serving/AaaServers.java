@@ -99,7 +99,6 @@ public final class AaaServers implements NodeRules {
 
   @Override
   public void onSimEnded(Applying entry, int row) {
-
     if (entry.since(Level.V9)) {
       revoked.add(entry, subscribers.imsi(row));
     }
@@ -158,16 +157,22 @@ public final class AaaServers implements NodeRules {
     if (sar.step() == ServingRequest.AaaStep.LEAVE) {
       refusal = registrar.release(entry, row, sender);
       return refusal == null ? Outcome.SUCCESS.answer() : refusal.answer();
+    } else if (registers) {
+      refusal = register(entry, row, sender);
     } else if (revoked.has(entry, sar.imsi())) {
       refusal = Refusal.BUSY;
-    } else if (registers) {
-      refusal = registrar.register(entry, row, sender, NodeRegistration.ofAaa(sender.host()));
     } else {
       refusal = mayUseWifi(row) ? null : Refusal.BARRED;
     }
     return refusal == null
         ? new ServingAnswer.AaaProfile(eps.wholeSubscription(row))
         : refusal.answer();
+  }
+
+  private @Nullable Refusal register(Applying entry, int row, ServingRequest.Sender sender) {
+    return revoked.has(entry, subscribers.imsi(row))
+        ? Refusal.BUSY
+        : registrar.register(entry, row, sender, NodeRegistration.ofAaa(sender.host()));
   }
 
   /** What to send for a notice of SWx that is still owed. */
@@ -200,10 +205,12 @@ public final class AaaServers implements NodeRules {
   }
 
   /**
-   * Only the subscriber's server may name a gateway. As a rule, it needs no PPR of its own word.
+   * Only the subscriber's server may name a gateway, so one that was lost track of is found by
+   * that. As a rule, it needs no PPR of its own word.
    */
   private Answer store(Applying entry, int row, ServingRequest.Sender sender, PdnGateway gateway) {
-    if (serverOf(row) == null) {
+    boolean isFound = serverOf(row) == null;
+    if (isFound && !(entry.since(Level.V10) && registrar.mayHaveUnconfirmed(row))) {
       return Refusal.APN_NOT_SUBSCRIBED.answer();
     }
     if (sender.mayBeACopy()) {
@@ -211,13 +218,16 @@ public final class AaaServers implements NodeRules {
     }
     boolean repeats = registrar.table.hasWrite(entry, row, sender.requestKey());
     Refusal refusal = eps.refusalOf(row, gateway, repeats ? 0 : entry.stragglerIndex());
+    if (refusal == null && isFound) {
+      refusal = register(entry, row, sender);
+    }
     if (refusal != null) {
       return refusal.answer();
     }
     boolean crossed = eps.mayBeCrossed(entry, row, gateway, registrar.table.sinceIndex(row));
     eps.storeGateway(entry, row, gateway);
     registrar.table.noteWrite(entry, row, sender.requestKey());
-    if (crossed) {
+    if (crossed || isFound) {
       registrar.review(entry, row);
     } else {
       registrar.noteTold(entry, row);

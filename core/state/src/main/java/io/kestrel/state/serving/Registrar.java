@@ -3,6 +3,7 @@ package io.kestrel.state.serving;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NodeRegistration;
@@ -22,6 +23,7 @@ import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,20 @@ final class Registrar implements NodeKind {
 
   boolean mayServe(int row, NodeRegistration node) {
     return subscribers.has(row, SubscriberTable.Flag.PROVISIONED) && rules.mayServe(row, node);
+  }
+
+  /** The same for a node that may have it unknown to us. Only an AMF's network is known. */
+  boolean mayServeUnseen(int row, NodeRegistration node) {
+    return mayServe(row, node) && (rules.followsThePhone() || roamsFreely(row));
+  }
+
+  private boolean roamsFreely(int row) {
+    return eps.profileOf(row).roamingRule().equals("true");
+  }
+
+  /** Whether a node may serve it that no answer names. */
+  boolean mayHaveUnconfirmed(int row) {
+    return table.confirmed(row) == null && (table.serves(row) || suspects.mayHave(row));
   }
 
   boolean hasNoService(int row) {
@@ -195,8 +211,41 @@ final class Registrar implements NodeKind {
   }
 
   @Override
+  public void onCopied(Applying entry, int row, boolean rekeyed) {
+    if (table.confirmed(row) == null && !suspects.isHeard(row)) {
+      dropLiftedCutOffs(row);
+      review(entry, row);
+    } else if (rekeyed) {
+      onSimEnded(entry, row); // No rollback has released it, so the route may be a mistake.
+    } else {
+      onChanged(entry, row);
+    }
+  }
+
+  /** They have waited for the range's return, and would then hit a phone that is served rightly. */
+  private void dropLiftedCutOffs(int row) {
+    for (Owed owed : terminations(row)) {
+      Attribute denial =
+          table.kind == NodeRegistration.Kind.AMF ? Attribute.DENY_5G : Attribute.DENY_WIFI;
+      if (!owed.insistent()
+          && !owed.has(Owed.REVOKED)
+          && !hasNoService(row)
+          && roamsFreely(row)
+          && !eps.profileOf(row).attributes().has(denial)) {
+        notices.remove(owed.imsi(), owed.id());
+      }
+    }
+  }
+
+  @Override
   public boolean onAccessLost(Applying entry, int row, Set<NodeRegistration.Kind> kinds) {
-    return kinds.contains(table.kind) && tellUnstored(entry, row);
+    if (!kinds.contains(table.kind)) {
+      return false;
+    }
+    if (!suspects.mayHave(row)) {
+      suspects.defer(row, false);
+    }
+    return tellUnstored(entry, row);
   }
 
   /** Tells the nodes that may serve the subscriber though it may no longer have them. */
@@ -212,9 +261,7 @@ final class Registrar implements NodeKind {
   @Override
   public void onSimEnded(Applying entry, int row) {
     boolean isLost = hasSuspects(entry) && suspects.mayHave(row);
-    if (isLost) {
-      suspects.cutOff(entry, row, true);
-    }
+    cutOffUnstoredForGood(entry, row);
     cutOff(entry, row);
     insist(entry, row, terminations(row), isLost);
     rules.onSimEnded(entry, row);
@@ -225,14 +272,27 @@ final class Registrar implements NodeKind {
     if (!rules.followsThePhone() || rules.notices() == null) {
       return List.of();
     }
-    if (hasSuspects(entry) && suspects.mayHave(row)) {
-      suspects.cutOff(entry, row, true);
-    }
+    cutOffUnstoredForGood(entry, row);
     cutOff(entry, row);
-    if (!entry.since(Level.V10)) {
+    if (entry.since(Level.V10)) {
+      terminations(row).forEach(notices.scscfs::markRevoked);
+    } else {
       EarlierRules.cutOffSuspects(entry, row, this);
     }
     return terminations(row).stream().map(owed -> new Host(owed.target().name(), "5gc")).toList();
+  }
+
+  private void cutOffUnstoredForGood(Applying entry, int row) {
+    if (hasSuspects(entry) && suspects.mayHave(row)) {
+      suspects.cutOff(entry, row, true);
+    } else if (hasSuspects(entry)) {
+      suspects.defer(row, true);
+    }
+  }
+
+  @Override
+  public boolean onTakenOver(Applying entry, IntPredicate rows) {
+    return suspects.cutOffDeferred(entry, rows);
   }
 
   @Override
@@ -269,6 +329,8 @@ final class Registrar implements NodeKind {
         notices.insist(owed);
         Withdrawn marks = owed.has(Owed.LEFT) && !isLost ? Owed.LEFT : Withdrawn.NOTHING;
         owe(entry, row, owed.kind(), owed.target(), marks);
+      } else if (entry.since(Level.V10) && owed.kind().isRtr()) {
+        notices.scscfs.markRevoked(owed);
       }
     }
   }
@@ -295,6 +357,10 @@ final class Registrar implements NodeKind {
     if (entry.since(Level.V10)) {
       debts(row, owed -> owed.kind().isReplacement())
           .forEach(owed -> notices.remove(owed.imsi(), owed.id()));
+      suspects.onGoneBack(row);
+      if (subscribers.has(row, SubscriberTable.Flag.PROVISIONED)) {
+        dropLiftedCutOffs(row);
+      }
     }
   }
 
@@ -554,13 +620,17 @@ final class Registrar implements NodeKind {
     NodeRegistration node = table.node(row);
     boolean purged = node != null && node.purged() && node.host().key() == host.key();
     boolean left = false;
+    boolean revoked = false;
     for (Owed owed : debtsTo(row, host)) {
       if (owed.target().key() == host.key()) {
         purged |= owed.has(Owed.PURGED);
+        revoked |= owed.has(Owed.REVOKED);
         left |= owed.has(Owed.LEFT) || owed.kind().isReplacement();
       }
     }
-    return (purged ? Owed.PURGED : Withdrawn.NOTHING).and(left ? Owed.LEFT : Withdrawn.NOTHING);
+    return (purged ? Owed.PURGED : Withdrawn.NOTHING)
+        .and(left ? Owed.LEFT : Withdrawn.NOTHING)
+        .and(revoked ? Owed.REVOKED : Withdrawn.NOTHING);
   }
 
   /** While an answer to the node may be on its way, the notice goes again once that is over. */

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * The nodes of one kind that may serve a subscriber unknown to us, after a restore, a waiver or a
@@ -36,6 +37,12 @@ final class Suspects {
 
   /** Of those, the ones whose SIM is to lose its service whatever the record says by then. */
   private final BitSet revoked = new BitSet();
+
+  /** The rows that were cut off under no suspicion, which a Reset of their range may yet bring. */
+  private final BitSet due = new BitSet();
+
+  /** Of those, the ones that are to count as {@link #revoked}. */
+  private final BitSet dueForGood = new BitSet();
 
   Suspects(Registrar registrar, OwedNotices notices, EpsAccess eps) {
     this.registrar = registrar;
@@ -89,6 +96,36 @@ final class Suspects {
     return told;
   }
 
+  /** Another HSS may have registered the phone, which only the Reset of its range will say. */
+  void defer(int row, boolean forGood) {
+    if (!isHeard(row)) {
+      due.set(row);
+      if (forGood) {
+        dueForGood.set(row);
+      }
+    }
+  }
+
+  /** The other HSS may register a later SIM. */
+  void onGoneBack(int row) {
+    dueForGood.clear(row);
+  }
+
+  /** Returns false if too many notices are owed to finish. */
+  boolean cutOffDeferred(Applying entry, IntPredicate rows) {
+    for (int row = due.nextSetBit(0); row >= 0; row = due.nextSetBit(row + 1)) {
+      if (rows.test(row)) {
+        if (registrar.table.places() > 0 && notices.size() >= OwedNotices.MAX_FOR_SUSPECTS) {
+          return false;
+        }
+        cutOff(entry, row, dueForGood.get(row));
+        due.clear(row);
+        dueForGood.clear(row);
+      }
+    }
+    return true;
+  }
+
   void onLoss() {
     heard.clear();
   }
@@ -104,22 +141,26 @@ final class Suspects {
   }
 
   boolean isEmpty() {
-    return nodes.isEmpty() && heard.isEmpty() && cutOff.isEmpty();
+    return nodes.isEmpty() && heard.isEmpty() && cutOff.isEmpty() && due.isEmpty();
   }
 
   void save(Encoder out) {
     out.putAll(nodes.values(), out::put);
-    List.of(heard, cutOff, revoked).forEach(rows -> out.putBytes(rows.toByteArray()));
+    rowSets().forEach(rows -> out.putBytes(rows.toByteArray()));
   }
 
   void load(Decoder in) {
     in.getAll(NodeRegistration::decode).forEach(node -> nodes.put(node.host().key(), node));
-    List.of(heard, cutOff, revoked).forEach(rows -> rows.or(BitSet.valueOf(in.getBytes())));
+    rowSets().forEach(rows -> rows.or(BitSet.valueOf(in.getBytes())));
+  }
+
+  private List<BitSet> rowSets() {
+    return List.of(heard, cutOff, revoked, due, dueForGood);
   }
 
   private boolean tell(Applying entry, int row, NodeRegistration node) {
     boolean forGood = revoked.get(row);
-    return (forGood || !(isHeard(row) || registrar.mayServe(row, node)))
+    return (forGood || !(isHeard(row) || registrar.mayServeUnseen(row, node)))
         && registrar.withdrawFromSuspect(entry, row, node.host(), forGood);
   }
 

@@ -9,11 +9,14 @@ import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsRequest.AssignmentType;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.entry.Command;
@@ -56,8 +59,10 @@ class NodeTableTest {
       folder, bar                 | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
       file                        | -       | a     | -        | - pa       | - pa    | -
       file, move                  | b       | b xa  | b        | b xa       | b xa    | b
+      file, a stranger's leaving  | -       | a     | -        | -          | -       | -
       file, new keys              | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
       lost, no 5G or Wi-Fi        | -       | -     | -        | - xc       | - xc    | -
+      lost, no roaming            | -       | -     | -        | - xc       | -       | -
       lost, deletion              | - xa xc | -     | -        | - xc       | - xc    | -
       lost, deletion, new node    | - xb    | -     | -        | - xb       | - xb    | -
       waiver, bar                 | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
@@ -65,10 +70,18 @@ class NodeTableTest {
       waiver, finish, bar         | a pa    | - xa  | -        | - xa       | - xa    | -
       migration, bar, Reset       | - xa xc | -     | -        | - xc       | - xc    | -
       migration, Reset, new keys  | - xa xc | -     | -        | - xc       | - xc    | -
+      migration, ULR, bar, Reset  | b       | -     | -        | - xc       | - xc    | -
+      migration, ULR, keys, Reset | -       | -     | -        | - xc       | - xc    | -
+      migration, no 5G, Reset     | -       | -     | -        | - xc       | - xc    | -
       ULR at another HSS          | -       | a     | a        | a          | -       | -
       rollback                    | -       | a     | -        | -          | -       | -
       rollback, move              | b xa    | b xa  | b        | b xa       | b xa    | b
       rollback, new keys          | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
+      copied bar that holds       | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
+      copied bar and its lifting  | -       | - xa  | -        | -          | -       | -
+      unheard bar, lifted there   | -       | - xa  | -        | -          | -       | -
+      unheard keys, copy          | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
+      going back, copied keys     | -       | - xa  | -        | -          | -       | -
       forget                      | a       | a     | -        | -          | -       | -
       refusing node, bar lifted   | a pa    | a     | a        | a          | a       | a
       dead node, move, new keys   | b xa    | b xa  | b        | b xa       | b xa    | b
@@ -145,7 +158,7 @@ class NodeTableTest {
         user.call(kind.registration(user.retransmitted(), IMSI, 'a').getFirst());
       }
       case "bar" -> user.put(subscriber(IMSI, NUMBER, 0, true));
-      case "new keys" -> user.put(subscriber(IMSI, NUMBER, 1, false));
+      case "new keys", "keys" -> user.put(subscriber(IMSI, NUMBER, 1, false));
       case "new number" -> user.put(subscriber(IMSI, NUMBER + 1, 0, false));
       case "swap" ->
           user.put(subscriber(IMSI, NUMBER, 0, false).becoming(SimStatus.SWAPPING, IMSI + 2));
@@ -165,6 +178,49 @@ class NodeTableTest {
             "aaa://third", Attributes.NONE.with(Attribute.CHARGING_CHARACTERISTICS, "0400"));
         settle();
         play("edit");
+      }
+      case "no roaming" -> {
+        Profile roams = user.state().eps.profileOf(user.state().subscribers.find(IMSI));
+        user.succeed(
+            new Provision.PutProfile(
+                0,
+                new Profile(
+                    roams.name(), 1, 1, 0, false, true, 0, roams.apns(), roams.attributes())));
+        sweep();
+      }
+      case "ULR" -> Played.MME.register(user, IMSI, 'b');
+      case "a stranger's leaving" ->
+          user.call(
+              kind == Played.SCSCF
+                  ? user.sar(
+                      new Scscf("sip:b", kind.host('b')), AssignmentType.TIMEOUT_DEREGISTRATION, "")
+                  : kind.leaving(user, 'b'));
+      case "going back" -> user.succeed(new Maintenance.Release(0, RANGE, RANGE));
+      case "copied keys" -> {
+        copy(1, false);
+        reset(RANGE);
+      }
+      case "copied bar that holds", "copied bar and its lifting" -> {
+        play("going back");
+        copy(0, true);
+        copy(0, event.endsWith("holds"));
+        reset(RANGE);
+      }
+      case "unheard bar, lifted there", "unheard keys, copy" -> {
+        int key = event.contains("keys") ? 1 : 0;
+        user.put(subscriber(IMSI, NUMBER, key, key == 0));
+        play("going back");
+        copy(key, false);
+        reset(RANGE);
+      }
+      case "no 5G" -> {
+        Profile whole = user.state().eps.profileOf(user.state().subscribers.find(IMSI));
+        Attributes denials =
+            Attributes.NONE.with(Attribute.DENY_5G, "true").with(Attribute.DENY_WIFI, "true");
+        user.succeed(
+            new Provision.PutProfile(
+                0, new Profile("lte", 1, 1, 0, true, true, 0, whole.apns(), denials)));
+        user.put(new Subscriber(IMSI, NUMBER, new byte[0], 0, 0, "lte", false, List.of()));
       }
       case "no 5G or Wi-Fi" ->
           edit(
@@ -200,12 +256,8 @@ class NodeTableTest {
         reset(List.of());
       }
       case "finish" -> user.succeed(new Maintenance.EndSuspicion(0));
-      case "migration" ->
-          user.succeed(
-              new Provision.Put(
-                  subscriber(IMSI, NUMBER, 0, false),
-                  user.state().subscribers.versionOf(IMSI),
-                  true));
+      case "migration" -> copy(0, false);
+
       case "Reset" -> reset(RANGE);
       case "ULR at another HSS" ->
           user.succeed(new Request.RegisteredElsewhere(IMSI, Played.MME.host('b').key()));
@@ -254,6 +306,12 @@ class NodeTableTest {
 
   private static boolean isPush(Owed.Kind notice) {
     return notice == Owed.Kind.UPDATE || (notice.isRtrOrPpr() && !notice.isRtr());
+  }
+
+  private void copy(int key, boolean barred) {
+    user.succeed(
+        new Provision.Put(
+            subscriber(IMSI, NUMBER, key, barred), user.state().subscribers.versionOf(IMSI), true));
   }
 
   private void registerOther() {

@@ -454,6 +454,32 @@ class ServingNodesTest {
   }
 
   @Test
+  void anAaaServerThatWasLostTrackOfIsFoundByTheGatewayThatItNames() {
+    assertThat(user.call(sar("first"))).isEqualTo(Refusal.APN_NOT_SUBSCRIBED.answer());
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+    user.succeed(sar("first"));
+    assertThat(pdnGateways()).hasSize(1);
+
+    user.succeed(new Maintenance.Release(0, EVERYONE, EVERYONE));
+    user.succeed(new Maintenance.EndSuspicion(0));
+    user.waitLong();
+    user.succeed(sar("second"));
+    assertThat(user.call(aaa(TWO, AaaStep.REGISTER)))
+        .isEqualTo(ImsAnswer.Outcome.ALREADY_REGISTERED.naming(ONE.name()));
+  }
+
+  @Test
+  void keysThatAreCopiedFromAnotherHssRefuseNoRefresh() {
+    user.succeed(
+        new Provision.Put(
+            OneUser.subscriber(IMSI, NUMBER, 1, false),
+            user.state().subscribers.versionOf(IMSI),
+            true));
+    user.succeed(user.sar(OneUser.FIRST, ImsRequest.AssignmentType.RE_REGISTRATION, ""));
+    assertThat(user.scscf()).isEqualTo(OneUser.FIRST);
+  }
+
+  @Test
   void aSpareScscfThatFetchesADeadOnesUserHearsOfItsBar() {
     user.register(OneUser.FIRST);
     user.succeed(new Maintenance.Release(0, EVERYONE, EVERYONE));
