@@ -22,3 +22,5 @@ A full backup's or an export's last rounds also carried every phone that had mov
 |---|---|---|
 | The follower's site dies in the storm: the backup's age after 15 s, and after 85 s | 15 s, 85 s | Under 1 s both times |
 | A single backup of 2 × 2 million beside 1,300 ULRs a second each | Still growing after 300 s | 185 s, of which about 170 copy the rows |
+
+[`hss lab recoveries`](../../docs/development/measurements.md#recoveries-under-the-storm) has more. Its first run, before the moves were left out and on a host that stole much of the time, had no current backup after 600 s. It kept no timeline, so we only infer that its pages were held to their slowest pace.
