@@ -16,9 +16,12 @@
 **Fix.** `CatchUp` holds that allowance from the first chunk until the follower has the entries. While one such log is longer than the old bound, its receiver gets no further state from that shard.
 An owner whose log leaves a follower behind although it is in touch says so, and `REPLICATION_LAG` then reads "cannot catch up".
 
+A second tester, also a model, then found the site still outrun beside an import on 30 Mbit/s, and the healthy sites without an owner as each state ended. A whole window of entries, about 3 MB, went out at once.
+We infer that the link became late, that the entries turned to the third site and held up its heartbeats, and that the next term had kept no log. So `CatchUp` now paces those entries by their round trip. In one run each, that case went from two states and no end in 110 s to one state in 73 s, with no alarm for a lost owner.
+
 **Cost.** Memory off the heap: what changes during one transfer, and the size of four states for each shard and receiver at the very worst. A log used to keep such memory until its replica ended, and now gives it back after 20 s.
 Our first version left out entries of over 1 KiB, which could not leave the heap. Now they can.
 
-**Tests.** `TransferTest.oneStateIsEnoughOnALinkThatIsFasterThanTheChanges` and `onASlowerOneTheOwnerKeepsNoMoreThanTheStateAndSaysSo`. In the simulator, `CopiesUnderLoadTest` catches the planted bug `log-is-trimmed-behind-a-state`.
+**Tests.** `TransferTest.theEntriesBehindAStateFillALinkAndLeaveItsQueueShort`, `TransferTest.oneStateIsEnoughOnALinkThatIsFasterThanTheChanges` and `onASlowerOneTheOwnerKeepsNoMoreThanTheStateAndSaysSo`. In the simulator, `CopiesUnderLoadTest` catches the planted bug `log-is-trimmed-behind-a-state`.
 
 **Measured,** in one run of the same case on eight cores of a busy machine: the site installed two states, and served both partitions 143 s after its start, of which about 20 went to the start itself. It took in 819 MB.

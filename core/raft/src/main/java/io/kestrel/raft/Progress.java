@@ -47,7 +47,7 @@ final class Progress {
     this.hardState = hardState;
     this.peers = peers;
     this.applier = applier;
-    catchUp = new CatchUp(site, env);
+    catchUp = new CatchUp(site, env, pace);
     openedNanos = env.nowNanos();
     heardNanos = openedNanos;
     sentNanos = heardNanos - pace.heartbeatNanos();
@@ -95,7 +95,7 @@ final class Progress {
     long baseIndex = hardState.log.baseIndex();
     long behindEntries = applier.appliedIndex() - placeIndex();
     boolean streams = !needsState && placeIndex() >= baseIndex;
-    boolean back = streams && behindEntries <= pace.windowEntries();
+    boolean back = streams && behindEntries <= catchUp.windowEntries();
     outrun = !back && (outrun || (wantedIndex < baseIndex && isInTouch()));
     if (transfer == null && (back || !streams)) {
       catchUp.end();
@@ -147,6 +147,7 @@ final class Progress {
     appliedIndex = Math.max(appliedIndex, accepted.matchIndex - accepted.unapplied);
     neededIndex = Math.max(neededIndex, matchIndex);
     sentIndex = Math.max(sentIndex, matchIndex);
+    catchUp.onAccepted(matchIndex);
     if (needsState
         && matchIndex >= hardState.log.baseIndex()
         && (transfer == null || matchIndex >= transfer.position.index())) {
@@ -188,13 +189,16 @@ final class Progress {
       return;
     }
     long readyIndex = peers.counts(site) ? hardState.durableIndex() : hardState.commitIndex();
-    long limit = Math.min(readyIndex, Math.max(matchIndex, startIndex) + pace.windowEntries());
+    long limit = Math.min(readyIndex, Math.max(matchIndex, startIndex) + catchUp.windowEntries());
     limit = Math.min(limit, allowedIndex());
     while (sentIndex < limit && env.canStreamTo(site)) {
       int count = hardState.log.run(sentIndex, limit, peers.usual.append.entries).count();
       append(sentIndex);
       applier.embargo.onSent(site, sentIndex, sentIndex + count);
       sentIndex += count;
+      if (sentIndex == limit) {
+        catchUp.onSent(sentIndex);
+      }
     }
   }
 

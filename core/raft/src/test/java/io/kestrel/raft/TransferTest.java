@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -88,6 +89,32 @@ class TransferTest {
       trio.run(5 * MS);
       wasOutrun |= trio.sites[0].replica.outrunSites() != 0;
     }
+  }
+
+  /** The link's queue is first in, first out, and an acknowledgement comes a round trip later. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 60, 200})
+  void theEntriesBehindAStateFillALinkAndLeaveItsQueueShort(int entriesAMillisecond) {
+    Trio.Site owner = trio.sites[0];
+    var pace = new Pace(60 * MS, 50 * MS, 400 * MS, MS, MS, MS, 16_384, 65_536, 0);
+    var peers = new Peers(0, 0, owner, new HardState(owner));
+    var base = new Base(Position.START, -1, List.of());
+    var catchUp = new CatchUp(2, owner, pace);
+    catchUp.begin(new SnapshotSender(2, owner, pace, peers, base, owner.snapshot()));
+    var carried = new ArrayDeque<>(Collections.nCopies(60, 0L));
+    long sentIndex = 0;
+    for (int millis = 0; millis < 10_000; millis++) {
+      long matchIndex = carried.removeFirst();
+      catchUp.onAccepted(matchIndex);
+      if (sentIndex < matchIndex + catchUp.windowEntries()) {
+        sentIndex = matchIndex + catchUp.windowEntries();
+        catchUp.onSent(sentIndex);
+      }
+      carried.add(Math.min(sentIndex, carried.getLast() + entriesAMillisecond));
+      assertThat((sentIndex - carried.getLast()) / entriesAMillisecond).isLessThan(250);
+      trio.run(MS);
+    }
+    assertThat(carried.getLast()).isGreaterThan(9000L * entriesAMillisecond);
   }
 
   @Test
