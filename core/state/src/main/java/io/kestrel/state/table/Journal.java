@@ -37,7 +37,14 @@ public final class Journal {
   private static final int MARKS = 90;
   private static final int TOUCHES = 91;
 
-  private static final int ROWS_A_MARK = 64;
+  private static final int ROWS_A_MARK = Long.SIZE;
+
+  // Beside each mark: a bit for each row, and the entry after which those bits tell all touches.
+  private static final int BITS = 0;
+  private static final int SINCE = Long.BYTES;
+
+  /** The bits begin anew after so many entries without a touch, lest they all come to be set. */
+  private static final long QUIET_ENTRIES = 1 << 17;
 
   /** How long ULRs are still recorded for a reader that has gone. */
   private static final long WATCH_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -49,6 +56,10 @@ public final class Journal {
 
   private final IntToLongFunction imsis;
   private final Rows touches;
+
+  /** This replica's own. It spares a scan the neighbours of the rows that it saw being touched. */
+  private final Rows touchedRows;
+
   private final Encoder record;
   private long catalogueIndex;
   private long lossMark;
@@ -64,6 +75,7 @@ public final class Journal {
     provisioning = new RecordRing(memory);
     registrations = new RecordRing(memory);
     touches = new Rows(Long.BYTES, memory);
+    touchedRows = new Rows(2 * Long.BYTES, memory);
     record = new Encoder(0);
   }
 
@@ -133,8 +145,7 @@ public final class Journal {
   /** The ring is this replica's own, but only entries of that level may leave a mark. */
   void touch(Applying entry, int row, Level first) {
     if (entry.since(first)) {
-      touches.growTo(row / ROWS_A_MARK + 1);
-      touches.putLong(row / ROWS_A_MARK, 0, entry.index());
+      mark(row, entry.index());
     }
     Encoder out = begin(registrations, entry.index(), Kind.ROW, imsis.applyAsLong(row));
     if (out != null) {
@@ -142,9 +153,27 @@ public final class Journal {
     }
   }
 
-  /** The last entry that touched this row or one of its neighbours. */
+  /** No later entry has touched this row. This one may have touched only a neighbour. */
   public long touchedIndex(int row) {
-    return row / ROWS_A_MARK < touches.size() ? touches.getLong(row / ROWS_A_MARK, 0) : 0;
+    int mark = row / ROWS_A_MARK;
+    long bits = mark < touchedRows.size() ? touchedRows.getLong(mark, BITS) : 0;
+    if (bits != 0 && (bits & 1L << row % ROWS_A_MARK) == 0) {
+      return touchedRows.getLong(mark, SINCE);
+    }
+    return mark < touches.size() ? touches.getLong(mark, 0) : 0;
+  }
+
+  private void mark(int row, long index) {
+    int mark = row / ROWS_A_MARK;
+    touches.growTo(mark + 1);
+    touchedRows.growTo(mark + 1);
+    long lastIndex = touches.getLong(mark, 0);
+    long bits = index - lastIndex > QUIET_ENTRIES ? 0 : touchedRows.getLong(mark, BITS);
+    if (bits == 0) {
+      touchedRows.putLong(mark, SINCE, lastIndex);
+    }
+    touchedRows.putLong(mark, BITS, bits | 1L << row % ROWS_A_MARK);
+    touches.putLong(mark, 0, index);
   }
 
   public void onStepOfSwap(Applying entry) {
@@ -194,5 +223,6 @@ public final class Journal {
     provisioning.close();
     registrations.close();
     touches.close();
+    touchedRows.close();
   }
 }

@@ -11,9 +11,13 @@ import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Provision;
 import io.kestrel.state.table.Journal;
+import io.kestrel.state.table.SubscriberTable;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -30,6 +34,7 @@ class BusyFeedTest implements Journal.Clock {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Long, String> truth = new HashMap<>();
   private final Map<Long, String> known = new HashMap<>();
+  private final List<Long> rows = new ArrayList<>();
   private FeedPosition position = FeedPosition.NOW;
   private boolean onlyRows;
 
@@ -63,6 +68,19 @@ class BusyFeedTest implements Journal.Clock {
 
     assertThat(pagesUntilCurrent(Scope.BACKUP)).isEqualTo(PAGES_A_SCAN);
     assertThat(known).isEmpty();
+  }
+
+  @Test
+  void aScanSparesTheNeighboursOfARowThatWasTouched() {
+    IntStream.range(0, 100).forEach(phones::add);
+    read(Scope.BACKUP);
+    phones.reload(); // The events are gone.
+    SubscriberTable table = phones.state().subscribers;
+    phones.sweep();
+    table.touch(table.find(Phones.imsi(7)));
+
+    while (read(Scope.BACKUP).more()) {}
+    assertThat(rows).containsExactly(Phones.imsi(7));
   }
 
   @Override
@@ -117,6 +135,7 @@ class BusyFeedTest implements Journal.Clock {
       switch (dated.event()) {
         case FeedEvent.Registration now -> known.put(now.imsi(), now.mme());
         case FeedEvent.Location now -> known.put(now.imsi(), now.mme().getFirst().host().name());
+        case FeedEvent.Row row -> rows.add(row.imsi());
         default -> {}
       }
     }
