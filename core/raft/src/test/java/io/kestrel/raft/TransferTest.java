@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower that has fallen behind. Site 0 owns, and site 2 follows. */
 class TransferTest {
@@ -115,6 +117,25 @@ class TransferTest {
       trio.run(MS);
     }
     assertThat(carried.getLast()).isGreaterThan(9000L * entriesAMillisecond);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/transfer-begins-again-after-a-cut.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the states that were begun]")
+  void aTransferGoesOnAfterAShortCut() {
+    missChanges(100);
+    trio.sites[0].values.addAll(Collections.nCopies(500_000, 1L));
+    trio.runUntil(() -> trio.sites[2].chunksTaken > 1000);
+    trio.cutOff[2] = true;
+    trio.run(100 * MS);
+    trio.cutOff[2] = false;
+    trio.run(20_000 * MS);
+    assertThat(trio.sites[2].values).hasSameSizeAs(trio.sites[0].values);
+    assertThat(trio.events.get(Environment.Event.STATE_SENT))
+        .as("the states that were begun")
+        .isOne();
   }
 
   @Test
