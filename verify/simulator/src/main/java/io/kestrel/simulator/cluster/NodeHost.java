@@ -64,7 +64,7 @@ public final class NodeHost extends Host {
   private long waivedNanos = -1;
   private boolean failing;
   private boolean hasFailed;
-  private boolean hasRoom = true;
+  private long roomBytes = Long.MAX_VALUE;
 
   NodeHost(
       Mesh mesh,
@@ -167,7 +167,12 @@ public final class NodeHost extends Host {
 
   /** Whether it has the memory for another node's partitions. */
   public void setRoom(boolean room) {
-    hasRoom = room;
+    setRoomBytes(room ? Long.MAX_VALUE : 0);
+  }
+
+  /** The latest measurement of its room for further tables. */
+  public void setRoomBytes(long bytes) {
+    roomBytes = bytes;
   }
 
   public void setDrained(boolean drained) {
@@ -257,7 +262,7 @@ public final class NodeHost extends Host {
       loop.bound(Insides.memoryOf(shard)::work);
       shard.keepEvidence((_, text) -> evidence.add(text));
       shard.rememberNodes(knownNodes, self.thread() == 0 ? ids -> knownNodes = ids : _ -> {});
-      shard.limitRebuilds(() -> hasRoom ? Long.MAX_VALUE : 0);
+      shard.limitRebuilds(() -> roomBytes);
       Invariant.check(release().level().atLeast(store.level()), "LEVEL a release reads its disk");
       Station station = new Station(mesh, self, release(), loop, shard);
       var flushes = new FlushWatch(world, loop, spool, logs.get(self.thread()));
