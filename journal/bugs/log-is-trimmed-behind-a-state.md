@@ -24,4 +24,4 @@ Our first version left out entries of over 1 KiB, which could not leave the heap
 
 **Tests.** `TransferTest.theEntriesBehindAStateFillALinkAndLeaveItsQueueShort`, `TransferTest.oneStateIsEnoughOnALinkThatIsFasterThanTheChanges` and `onASlowerOneTheOwnerKeepsNoMoreThanTheStateAndSaysSo`. In the simulator, `CopiesUnderLoadTest` catches the planted bug `log-is-trimmed-behind-a-state`.
 
-**Measured,** in one run of the same case on eight cores of a busy machine: the site installed two states, and served both partitions 143 s after its start, of which about 20 went to the start itself. It took in 819 MB.
+**Measured,** in one run of the same case on eight cores of a busy machine: the site installed two states, and served both partitions 143 s after its start, of which about 20 went to the start itself. It took in 819 MB, and 194 requests failed, those of the kill included. With the pacing it was 124 s, 760 MB and 23.
