@@ -10,4 +10,6 @@
 
 **Cost.** Of two servers that challenge one phone at the same moment, the earlier may need a resynchronisation.
 
+**What we got wrong.** `hss load --adversary wifi` still counted each server as a holder, and reported a broken promise as soon as two used one site. Another tester found that. It now counts them as one, as it does the AUSFs (`WifiLoadTest`).
+
 **Test.** `HeldVectorTrapsTest.allAaaServersShareOneInd`, and the planted bug `each-aaa-server-takes-an-ind`.

@@ -16,20 +16,27 @@ import org.jspecify.annotations.Nullable;
 
 /** SWx's MAR. Its vector comes from a lane, so it is checked as an AIR's is. */
 public final class EapRequest extends VectorRequest {
+  private final int party;
   private final boolean takesOver;
   private final byte @Nullable [] auts;
   private byte[] vector = {};
 
   private EapRequest(
-      Pool pool, Client server, int subscriber, boolean takesOver, byte @Nullable [] auts) {
+      Pool pool,
+      Client server,
+      int party,
+      int subscriber,
+      boolean takesOver,
+      byte @Nullable [] auts) {
     super(pool, server, subscriber, Kind.SWX_MAR, 1, auts);
+    this.party = party;
     this.takesOver = takesOver;
     this.auts = auts;
   }
 
-  /** Challenges the SIM, with at most one resynchronisation. */
+  /** Challenges the SIM, with at most one resynchronisation. All servers count as one party. */
   public static void authenticate(
-      Pool pool, Client server, int subscriber, boolean takesOver, Done done) {
+      Pool pool, Client server, int party, int subscriber, boolean takesOver, Done done) {
     Done ended = done;
     if (takesOver) {
       long call =
@@ -40,7 +47,12 @@ public final class EapRequest extends VectorRequest {
             done.accept(success, last);
           };
     }
-    new EapRequest(pool, server, subscriber, takesOver, null).start(pool.nowNanos(), ended);
+    new EapRequest(pool, server, party, subscriber, takesOver, null).start(pool.nowNanos(), ended);
+  }
+
+  @Override
+  int party() {
+    return party;
   }
 
   @Override
@@ -81,7 +93,12 @@ public final class EapRequest extends VectorRequest {
       done.accept(verdict == Freshness.FRESH, this);
     } else {
       new EapRequest(
-              pool, client, subscriber, false, pool.sims().resynchronisation(subscriber, vector, 0))
+              pool,
+              client,
+              party,
+              subscriber,
+              false,
+              pool.sims().resynchronisation(subscriber, vector, 0))
           .start(pool.nowNanos(), done);
     }
   }

@@ -94,6 +94,11 @@ public class VectorRequest extends Exchange {
   }
 
   final Event.Sent sent() {
-    return new Event.Sent(sentNanos(), call, procedure, subscriber, client.number(), site());
+    return new Event.Sent(sentNanos(), call, procedure, subscriber, party(), site());
+  }
+
+  /** Who counts as the holder of the vectors' IND. */
+  int party() {
+    return client.number();
   }
 }

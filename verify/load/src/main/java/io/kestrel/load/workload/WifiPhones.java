@@ -149,6 +149,7 @@ public final class WifiPhones implements Workload {
       EapRequest.authenticate(
           pool,
           server,
+          servers.getFirst().number(),
           subscriber,
           moves,
           then(() ->
