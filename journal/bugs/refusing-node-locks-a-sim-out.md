@@ -8,6 +8,8 @@
 
 **Fix.** From level 10 three refusals count as three silences do. An AMF that must drop the phone then gets SUBSCRIPTION_WITHDRAWN, and the new SIM still waits for that. A notice remembers that its AMF had purged the phone, or been left.
 
+**Wrong guess.** The first fix counted every refusal. A tester showed that a server which was too busy three times then lost its RTR, and registered the old SIM again. So an answer that asks for a later try has its own outcome, and does not count. A server that throttles with 5012 cannot be told from one that always refuses.
+
 **Rejected.** Giving that reason for a mere change would leave the phone off until it is restarted. It keeps its old data instead, until it next registers.
 
-**Test.** The last two rows of `NodeTableTest`, and in `AmfsTest` the four tests from `anAmfThatTheOldSimHadLeftHoldsOnlyItselfBack` on.
+**Test.** The rows of `NodeTableTest` with a refusing, busy or dead node, and in `AmfsTest` the four tests from `anAmfThatTheOldSimHadLeftHoldsOnlyItselfBack` on.

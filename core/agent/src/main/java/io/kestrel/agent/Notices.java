@@ -8,6 +8,7 @@ import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.Spares;
 import io.kestrel.diameter.Application;
@@ -265,7 +266,11 @@ final class Notices {
       if (sequel != null) {
         endAfter(sequel);
       } else {
-        end(NoticeResults.outcome(answer.command(), result));
+        boolean isPutOff =
+            (notice instanceof Notice.Termination || notice instanceof Notice.AaaTermination)
+                && NoticeResults.asksForLater(result)
+                && client.level().atLeast(Level.V10);
+        end(isPutOff ? CopyOutcome.BUSY : NoticeResults.outcome(answer.command(), result));
       }
     }
 

@@ -225,6 +225,23 @@ class NoticesTest {
     assertThat(mme.closed).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 3004, BUSY", "10, 4002, BUSY", "10, 5012, REFUSED", "9, 3004, REFUSED"})
+  void anRtrThatIsPutOffIsNotRefused(int level, int code, CopyOutcome outcome) {
+    var wifi = new Rig(PeerRule.of("*." + Rig.REALM, Role.AAA_SERVER));
+    wifi.announceLevel(level);
+    TestPeer server = wifi.accept("aaa");
+    server.write(server.cer().putApplication(Application.SWX));
+    assertThat(server.result()).isEqualTo(Result.SUCCESS);
+    wifi.deliver(
+        1,
+        server,
+        400 * MS,
+        new Notice.AaaTermination(Notice.Termination.Reason.PERMANENT_TERMINATION));
+    server.write(server.answer(server.read(), Result.base(code)));
+    assertThat(wifi.outcomes()).containsExactly(outcome);
+  }
+
   @Test
   void anAnswerWithNoResultIsARefusalAndKeepsTheConnection() {
     rig.deliver(1, mme, 400 * MS, CANCEL);

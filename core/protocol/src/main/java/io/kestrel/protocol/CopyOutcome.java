@@ -18,7 +18,9 @@ public enum CopyOutcome {
   /** Another host has answered. The copy may have been passed on too, so it stays live. */
   UNDELIVERED,
   /** Unwritten, as every copy will be while its IMSI is routed to another HSS. */
-  HELD;
+  HELD,
+  /** From level 10, the refusal of an RTR that only asks for a later try. */
+  BUSY;
 
   public boolean endsDebt() {
     return this == ACCEPTED || this == REJECTED;

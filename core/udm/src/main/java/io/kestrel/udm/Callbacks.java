@@ -62,13 +62,20 @@ final class Callbacks {
                     + uri.getRawAuthority()
                     + " answers a notice with "
                     + response.status());
-            // A change can give way to a deregistration, which has nothing to give way to.
-            report.accept(
-                isUpdate && !BUSY.contains(response.status()) && world.isAt(Level.V10)
-                    ? CopyOutcome.REJECTED
-                    : CopyOutcome.REFUSED);
+            report.accept(outcomeOf(response.status(), isUpdate));
           }
         });
+  }
+
+  /** A change can give way to a deregistration, which has nothing to give way to. */
+  private CopyOutcome outcomeOf(int error, boolean isUpdate) {
+    if (!world.isAt(Level.V10)) {
+      return CopyOutcome.REFUSED;
+    }
+    if (BUSY.contains(error)) {
+      return isUpdate ? CopyOutcome.REFUSED : CopyOutcome.BUSY;
+    }
+    return isUpdate ? CopyOutcome.REJECTED : CopyOutcome.REFUSED;
   }
 
   private static byte[] bodyOf(Notice.ToAmf notice, long imsi) {

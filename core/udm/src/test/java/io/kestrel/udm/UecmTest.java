@@ -246,7 +246,9 @@ class UecmTest {
     var notice =
         new Notice.AmfDeregistration(CALLBACK, Notice.AmfDeregistration.Reason.TO_EPS_MOBILITY);
     for (int status :
-        new int[] {204, 404, 500, HttpResponse.UNSENT.status(), HttpResponse.SILENCE.status()}) {
+        new int[] {
+          204, 404, 500, 503, HttpResponse.UNSENT.status(), HttpResponse.SILENCE.status()
+        }) {
       deliver(notice);
       Rig.Sent sent = rig.sent.remove();
       assertThat(parse(sent.request().body()))
@@ -263,6 +265,7 @@ class UecmTest {
             CopyOutcome.ACCEPTED,
             CopyOutcome.ACCEPTED,
             CopyOutcome.REFUSED,
+            CopyOutcome.BUSY,
             CopyOutcome.UNWRITTEN,
             CopyOutcome.UNWRITTEN);
   }

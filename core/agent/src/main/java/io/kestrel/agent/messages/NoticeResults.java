@@ -30,6 +30,11 @@ public final class NoticeResults {
     return result.equals(Result.UNABLE_TO_DELIVER) || result.equals(Result.REALM_NOT_SERVED);
   }
 
+  /** Whether the peer is too busy, or has a transient failure (RFC 6733 7.1.4). */
+  public static boolean asksForLater(Result result) {
+    return result.equals(Result.TOO_BUSY) || result.code() / 1000 == 4;
+  }
+
   /** Whether the same request would fail again. */
   public static boolean isLasting(Result result) {
     return result.isPermanentFailure()

@@ -279,16 +279,17 @@ public final class Deliveries implements OwedNotices.Listener {
       table.addFailure(row, awaited ? 0 : wear);
     }
     boolean ignored = notices().scscfs.isIgnored(row);
-    if (last == CopyOutcome.REFUSED || last == CopyOutcome.UNANSWERED) {
+    boolean refused = last == CopyOutcome.REFUSED || last == CopyOutcome.BUSY;
+    if (refused || last == CopyOutcome.UNANSWERED) {
       if (ignored) {
         backlog.onRepeated(table.target(row).key(), table.kind(row), false);
-      } else if (last == CopyOutcome.REFUSED || !table.kind(row).isRtr()) {
+      } else if (refused || !table.kind(row).isRtr()) {
         // An RTR's silence may be about its user alone, and phones wait for the others.
         backlog.onFailed(table.target(row).key(), table.kind(row));
       }
-      context.count(last == CopyOutcome.REFUSED ? Stat.NOTICES_REFUSED : Stat.NOTICES_UNANSWERED);
+      context.count(refused ? Stat.NOTICES_REFUSED : Stat.NOTICES_UNANSWERED);
     }
-    if (last == CopyOutcome.REFUSED) {
+    if (refused) {
       backlog.onRefused();
     }
     int level =

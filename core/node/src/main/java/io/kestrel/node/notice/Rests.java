@@ -36,7 +36,7 @@ final class Rests {
     int level =
         switch (last) {
           case ACCEPTED, REJECTED -> QUIET_LEVEL; // It may have overtaken a ULA.
-          case REFUSED -> Math.min(failures / 2 + 1, LAST_LEVEL);
+          case REFUSED, BUSY -> Math.min(failures / 2 + 1, LAST_LEVEL);
           case UNWRITTEN, HELD -> Math.min(failures, 3);
           // Its MME's ULRs are refused for as long as each copy lives. Give them their turn.
           case UNANSWERED, UNDELIVERED ->

@@ -84,6 +84,7 @@ class NodeTableTest {
       going back, copied keys     | -       | - xa  | -        | -          | -       | -
       forget                      | a       | a     | -        | -          | -       | -
       refusing node, bar lifted   | a pa    | a     | a        | a          | a       | a
+      busy node, new keys         | - xa    | - xa  | -        | - xa       | - xa    | -
       dead node, move, new keys   | b xa    | b xa  | b        | b xa       | b xa    | b
       """;
 
@@ -273,6 +274,15 @@ class NodeTableTest {
           user.answer(CopyOutcome.REFUSED);
         }
         kind.register(user, IMSI, 'a');
+      }
+      case "busy node, new keys" -> {
+        play("new keys");
+        for (int copy = 0; copy < 5; copy++) {
+          user.answer(CopyOutcome.BUSY);
+        }
+        if (kind.application != null) {
+          kind.registration(user, IMSI, 'a').forEach(user::call);
+        }
       }
       case "dead node, move, new keys" -> {
         kind.register(user, IMSI, 'b');
