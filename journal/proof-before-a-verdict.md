@@ -19,7 +19,7 @@ A word is a promise, and five things could break it:
 
 | Way | Rule |
 |---|---|
-| The site applied the entry, restarted into a bad release, and throws in the replay | It gives no word for an entry that an earlier process may have had: one on its disk at its start, or in a log that its recovery was told of. An earlier word of its own lifts that. |
+| The site applied the entry, restarted into a bad release, and throws in the replay | It gives no word for an entry that an earlier process may have had: one on its disk at its start, or one that its peers may have shared with that process, as they tell its recovery. An earlier word of its own lifts that. |
 | The site restarts without the bug, and applies the entry while the verdict is on its way | It first logs a retry, so the log puts the two in order. Each word says how far its site had read, so one that arrives late counts for nothing. |
 | The third site returns, and is sent the entry | The senders hold it back. If the proof is incomplete they change their words first, and after a verdict they send the state. The checkpoint's mark names that site, for a restart. At first a restarted site held the entry back from both, and seed 445 showed that it could then never log its retry. Nor is it held back from a site that has committed it beside a suspended one, and has since lost its disk (seed 1966). |
 | The site loses its disk, and applies the entry as it recovers (seed 3045) | A new generation ends its word. If the verdict is on its way already, the replica halts there, before its recovery has ended and it has answered anything. |

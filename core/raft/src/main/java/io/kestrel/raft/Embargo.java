@@ -64,6 +64,10 @@ public final class Embargo {
     return setAsideIndex;
   }
 
+  long lastShared(int site) {
+    return Math.max(inheritedIndex, Math.max(earlierIndexes[site], lastIndexes[site]));
+  }
+
   void inherit(long index) {
     inheritedIndex = index;
   }

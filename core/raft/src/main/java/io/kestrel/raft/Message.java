@@ -115,6 +115,7 @@ public sealed interface Message extends Encodable {
    * @param lastChangeIndex its log has no Suspend or Readmit after this
    * @param unanimousIndex the asker's site has had the entries up to here on disk
    * @param seemsWhole the sender's disk lacks nothing, unless it is an image
+   * @param unsharedEntries so many of the last have never passed between it and the asker's site
    */
   record Report(
       List<Long> generations,
@@ -124,10 +125,12 @@ public sealed interface Message extends Encodable {
       long unanimousIndex,
       Doubt doubt,
       Shortfall shortfall,
-      boolean seemsWhole)
+      boolean seemsWhole,
+      long unsharedEntries)
       implements Message {
     private static final int SHORTFALL = 1;
     private static final int SEEMS_WHOLE = 2;
+    private static final int UNSHARED = 3;
 
     @Override
     public void encode(Encoder out) {
@@ -139,7 +142,8 @@ public sealed interface Message extends Encodable {
           .putLong(unanimousIndex)
           .putEnum(doubt)
           .putAdded(SHORTFALL, shortfall.ordinal(), 0)
-          .putAdded(SEEMS_WHOLE, seemsWhole ? 1 : 0, 0);
+          .putAdded(SEEMS_WHOLE, seemsWhole ? 1 : 0, 0)
+          .putAdded(UNSHARED, unsharedEntries, 0);
     }
   }
 
@@ -296,7 +300,8 @@ public sealed interface Message extends Encodable {
               in.getEnum(Doubt.values()),
               in.getAdded(
                   Report.SHORTFALL, field -> field.getEnum(Shortfall.values()), Shortfall.NONE),
-              in.getAdded(Report.SEEMS_WHOLE, 0) != 0);
+              in.getAdded(Report.SEEMS_WHOLE, 0) != 0,
+              in.getAdded(Report.UNSHARED, 0));
       case 14 -> new Outdated();
       case 15 -> new Resigned();
       case 16 -> new Generations(in.getAll(Decoder::getLong));

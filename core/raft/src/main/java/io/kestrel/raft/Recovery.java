@@ -2,6 +2,7 @@ package io.kestrel.raft;
 
 import static io.kestrel.codec.Endpoint.SITES;
 
+import io.kestrel.codec.Level;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -213,7 +214,10 @@ final class Recovery {
         hardState.unanimousIndex(),
         ownDoubt(),
         sources.shortfall(third),
-        trust.seemsWhole());
+        trust.seemsWhole(),
+        env.level().atLeast(Level.V10)
+            ? Math.max(0, hardState.log.lastIndex() - embargo.lastShared(envelope.from()))
+            : 0);
   }
 
   void onReport(Envelope envelope, Message.Report report) {
@@ -389,11 +393,7 @@ final class Recovery {
     }
     asking = false;
     sources.onAgreed();
-    long furthestIndex = hardState.log.lastIndex();
-    for (Message.Report report : reports) {
-      furthestIndex = Math.max(furthestIndex, report == null ? 0 : report.last().index());
-    }
-    embargo.inherit(furthestIndex);
+    embargo.inherit(lastIndexOfFormerSelf());
     long term = Math.max(highestTerm, hardState.term());
     hardState.vote(
         (waived || onTrust || sources.areAccepted()) && term != 0 ? term + Eras.JUMP : term,
@@ -401,6 +401,19 @@ final class Recovery {
     if (pastUnseenTries) {
       peers.sendToBoth(new Message.Outdated()); // The one other site is waiting for our vote.
     }
+  }
+
+  /** How far an earlier process of this site can have got. An absent peer may have sent it any. */
+  private long lastIndexOfFormerSelf() {
+    boolean fromBoth = peers.sites.stream().allMatch(site -> reports[site] != null);
+    long furthest = hardState.log.lastIndex();
+    for (Message.Report report : reports) {
+      if (report != null) {
+        long unshared = fromBoth ? report.unsharedEntries() : 0;
+        furthest = Math.max(furthest, report.last().index() - unshared);
+      }
+    }
+    return furthest;
   }
 
   private void takeGenerationAbove(long generation) {

@@ -101,7 +101,8 @@ public final class FinalizeRoute {
   /**
    * An entry that some site has passed is never set aside, and may take the release that passed it.
    */
-  static boolean needEarlierRelease(List<FaultyEntry> halted) {
+  static boolean needEarlierRelease(List<FaultyEntry> faults) {
+    List<FaultyEntry> halted = faults.stream().filter(one -> one.state().isOfAHalt()).toList();
     return halted.stream().anyMatch(one -> one.state() == FaultyEntry.State.AWAITS_STATE)
         || halted.stream()
             .collect(groupingBy(FaultyEntry::partition, mapping(FaultyEntry::entry, toSet())))

@@ -144,6 +144,23 @@ class PoisonTest {
     });
   }
 
+  /** No site gives its word before its checkpoint is written. */
+  @Test
+  void orIfTheDeadOneRecoversBeforeTheirWords() {
+    tell(s -> {
+      s.node(C).losePower();
+      s.run(1000);
+      Runnable cure = poison(s, ALICE, EVERYWHERE, true);
+      Runnable inSnapshots = s.cluster.bugs().plantIn(Spot.SNAPSHOT);
+      s.assertFails(s.second.register(ALICE, A));
+      s.node(C).start();
+      await(s, () -> !stages(s, C).isEmpty());
+      inSnapshots.run();
+      awaitSetAside(s, SITES);
+      resume(s, cure);
+    });
+  }
+
   @Test
   void evenIfTheEntryIsTheFirstOfANewOwner() {
     tell(s -> {
