@@ -1,6 +1,7 @@
 package io.kestrel.operator;
 
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.FaultyEntry;
 import io.kestrel.api.FaultyEntry.State;
 import java.util.List;
@@ -97,7 +98,16 @@ final class FaultCommands {
         fail();
       }
       for (FaultyEntry one : chosen) {
-        post(api, one, discards ? "discard" : "resume");
+        try {
+          post(api, one, discards ? "discard" : "resume");
+        } catch (ApiException e) {
+          if (e.status() != ApiException.CONFLICT) {
+            throw e;
+          }
+          warn(e.reason());
+          fail();
+          continue;
+        }
         if (one.state() == State.UNREADABLE) {
           say(one.subject() + " is read again.");
           continue;
@@ -108,7 +118,7 @@ final class FaultCommands {
                     .formatted(one.entry(), one.partition())
                 : one.subject()
                     + (discards
-                        ? " is served again."
+                        ? " is served again. Its kept entries are dropped, but any of release 0.9.0 are applied."
                         : " is served again, and its kept entries are applied."));
       }
     }

@@ -3,6 +3,7 @@ package io.kestrel.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberPage;
@@ -12,6 +13,7 @@ import io.kestrel.diameter.Result;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +62,35 @@ class PoisonTest {
       assertThat(api.get(IMSI).amf()).isEqualTo("9001");
       assertThat(lab.ok("partition faults")).contains("nothing is set aside");
       lab.ok("partition compare");
+    }
+  }
+
+  @Test
+  void keptWritesThatAreRefusedStayAndEachIsNamed(@TempDir Path work) throws Exception {
+    List<String> imsis = List.of("001010000000003", "001010000000004");
+    try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 20);
+        AdminClient api = lab.api()) {
+      api.call("PUT", "/v1/profiles/gold", Map.of(), JsonNode.class);
+      for (String imsi : imsis) {
+        lab.ok("lab poison", imsi);
+        String path = "/v1/subscribers/" + imsi;
+        assertThatThrownBy(() -> api.call("PATCH", path, Map.of("profile", "gold"), JsonNode.class))
+            .isInstanceOf(ApiException.class);
+        OperatedLab.await(
+            "it is set aside",
+            () -> {
+              String faults = lab.ok("partition faults");
+              return faults.contains(imsi) && !faults.contains("Site ");
+            });
+        lab.ok("lab poison --cure", imsi);
+      }
+      api.call("DELETE", "/v1/profiles/gold", null, JsonNode.class);
+      Run refused = lab.run("partition resume");
+      assertThat(refused.output()).contains(imsis).contains("no such profile");
+      assertThat(refused.exitCode()).isOne();
+      api.call("PUT", "/v1/profiles/gold", Map.of(), JsonNode.class);
+      lab.ok("partition resume");
+      imsis.forEach(imsi -> assertThat(api.get(imsi).profile()).isEqualTo("gold"));
     }
   }
 
