@@ -38,6 +38,8 @@
         <configuration>
           <!-- The classes share one lab, and the last reads what the others received. -->
           <forkCount>1</forkCount>
+          <!-- The default order is the file system's, which differs between checkouts. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <hss.launcher>${project.basedir}/../../bin/hss</hss.launcher>
             <junit.jupiter.testclass.order.default>org.junit.jupiter.api.ClassOrderer$OrderAnnotation</junit.jupiter.testclass.order.default>

@@ -14,6 +14,8 @@ public abstract class LabTest {
   @BeforeAll
   static void startLab() throws Exception {
     lab = TestLab.get();
+    // Another class's Reset would leave every new SIM unlocated.
+    lab.admin("b", "DELETE", "/v1/unlocated", "");
   }
 
   @AfterEach
