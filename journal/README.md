@@ -33,6 +33,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Alarms for slow disks, slow links and files that differ](grey-alarms.md)
 - [A sick host is treated as a dead one](sick-hosts.md)
 - [One bug must not stop all three sites](one-bug.md)
+- [Proof before a verdict](proof-before-a-verdict.md)
 - [Comparing replicas](comparing-replicas.md)
 - [Links that lose packets](lossy-links.md)
 - [A full disk](full-disk.md)
