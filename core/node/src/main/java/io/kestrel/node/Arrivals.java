@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * wakes.
  */
 final class Arrivals {
+  /** The room is measured every 2 s, so a copy that was stored this long ago is in the figure. */
+  private static final long UNMEASURED_NANOS = 4_000_000_000L;
+
   private static final class Arrival {
     final Partition partition;
     final long id;
@@ -30,6 +33,9 @@ final class Arrivals {
     PartitionImage.@Nullable Loader loader;
 
     long heardNanos;
+
+    /** In listening time. */
+    long storedNanos = -UNMEASURED_NANOS;
 
     /** When its last records came, by the clock. The sender drops its own only after that. */
     long endedNanos;
@@ -97,9 +103,12 @@ final class Arrivals {
     return arrivals.values().stream().mapToLong(arrival -> arrival.partition.bytes()).sum();
   }
 
-  /** How many have yet to grow to their size. */
-  long filling() {
-    return arrivals.values().stream().filter(arrival -> arrival.loader != null).count();
+  /** How many the last measurement of the room may have missed, in whole or in part. */
+  long unmeasured() {
+    long nowNanos = shard.context.listenedNanos();
+    return arrivals.values().stream()
+        .filter(one -> !one.isStored() || nowNanos - one.storedNanos < UNMEASURED_NANOS)
+        .count();
   }
 
   void receive(Neighbour sender, ToShard.Handed message) {
@@ -174,7 +183,11 @@ final class Arrivals {
       loader.install();
       arrival.loader = null;
       arrival.partition.setMark(shard.checkpoints.here());
-      arrival.partition.onStored = () -> answer(arrival, Step.STORED);
+      arrival.partition.onStored =
+          () -> {
+            arrival.storedNanos = shard.context.listenedNanos();
+            answer(arrival, Step.STORED);
+          };
       shard.stored.add(arrival.partition);
       shard.checkpoints.request(arrival.partition);
     }

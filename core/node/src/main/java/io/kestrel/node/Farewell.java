@@ -15,9 +15,13 @@ final class Farewell {
 
   private static final long MAX_STOP_NANOS = 3_000_000_000L;
 
+  /** When it gives up its last flush. The next start then finds what a kill leaves. */
+  private static final long MAX_FLUSH_NANOS = 4_500_000_000L;
+
   private final Services shard;
   private @Nullable Runnable onStopped;
   private boolean draining;
+  private boolean flushing;
   private long sinceNanos;
   private long busyNanos;
 
@@ -42,16 +46,28 @@ final class Farewell {
   }
 
   void tick(Arrivals arrivals) {
-    Runnable stopped = onStopped;
     long nanos = shard.context.nanosSince(sinceNanos);
     if (draining) {
       drain(nanos);
-    } else if (stopped != null
+    } else if (flushing) {
+      if (onStopped != null && nanos > MAX_FLUSH_NANOS) {
+        shard.say.accept("stopping without the last flush, since the disk has not ended it");
+        end();
+      }
+    } else if (onStopped != null
         && nanos > MIN_STOP_NANOS
         && (nanos > MAX_STOP_NANOS
             || (!arrivals.awaitAnHeir() && shard.hosted.stream().allMatch(Partition::isAtRest)))) {
-      onStopped = null;
-      shard.log.afterFlush(stopped);
+      flushing = true;
+      shard.log.afterFlush(this::end);
+    }
+  }
+
+  private void end() {
+    Runnable stopped = onStopped;
+    onStopped = null;
+    if (stopped != null) {
+      stopped.run();
     }
   }
 

@@ -381,7 +381,7 @@ final class Partitions implements Replay, Replicas {
       return true;
     }
     long bytes = hosted.stream().mapToLong(Partition::bytes).max().orElse(0);
-    long filling = hosted.stream().filter(Partition::isRecovering).count() + arrivals.filling();
+    long filling = hosted.stream().filter(Partition::isRecovering).count() + arrivals.unmeasured();
     return shard.log.canWrite() && (filling + 1) * bytes < shard.roomBytes.getAsLong();
   }
 

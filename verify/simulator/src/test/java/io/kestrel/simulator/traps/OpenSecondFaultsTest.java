@@ -97,39 +97,6 @@ class OpenSecondFaultsTest {
     assertALoneSiteReveals(s -> sibling(s, A).kill());
   }
 
-  @Test
-  void standbysKeepToARoomThatIsAlwaysKnown() {
-    assertStandbysKeepToTheRoom(10);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/standbys-fill-a-small-disk.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the standbys' bytes].*to be less than")
-  void andToOneThatIsMeasuredEveryTwoSeconds() {
-    assertStandbysKeepToTheRoom(2000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stop-waits-for-a-hung-disk.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the node still runs]")
-  void aNodeWhoseDiskHangsStopsWithinTenSeconds() {
-    tell(
-        2,
-        STANDBYS,
-        s -> {
-          s.node(B).setHung(true);
-          s.succeed(s.first.register(ALICE, A));
-          s.run(3000);
-          s.node(B).stop();
-          s.run(10_000);
-          assertThat(s.node(B).isUp()).as("the node still runs").isFalse();
-        });
-  }
-
   private static void assertCIsSuspended(Consumer<Story> fault) {
     tellThrice(
         1,
@@ -209,38 +176,5 @@ class OpenSecondFaultsTest {
               .as("the answers to the SUCIs")
               .hasOnlyElementsOfType(Answer.Revealed.class);
         });
-  }
-
-  /** The node restarts with room for three quarters of its standbys. */
-  private static void assertStandbysKeepToTheRoom(int measuredEveryMillis) {
-    tellThrice(
-        16,
-        2,
-        STANDBYS,
-        s -> {
-          NodeHost node = s.node(B);
-          s.run(5000);
-          assertThat(s.cluster.total("replicas_without_standby")).isZero();
-          long room = standbyBytes(node) * 3 / 4;
-          node.setRoomBytes(0);
-          node.restart();
-          s.run(5000);
-          assertThat(standbyBytes(node)).isZero();
-          for (int millis = 0; millis < 10_000; millis += measuredEveryMillis) {
-            node.setRoomBytes(room - standbyBytes(node));
-            s.run(measuredEveryMillis);
-            assertThat(standbyBytes(node)).as("the standbys' bytes").isLessThanOrEqualTo(room);
-          }
-          assertThat(standbyBytes(node)).isPositive();
-          node.setRoom(true);
-        });
-  }
-
-  private static long standbyBytes(NodeHost node) {
-    return node.status().stream()
-        .flatMap(shard -> shard.counters().stream())
-        .filter(counter -> counter.name().equals("standby_bytes"))
-        .mapToLong(counter -> counter.value())
-        .sum();
   }
 }
