@@ -14,4 +14,4 @@
 
 **What is left.** A flipped bit in the version itself still lets that site alone accept a write, until a comparison finds it within a minute or two.
 
-**Test.** `DifferingReplicasTest.aWriteOnADamagedCopyTakesEffectAtAllSitesOrNone`.
+**Test.** `DifferingReplicasTest.aWriteOnADamagedCopyTakesEffectAtAllSitesOrNone`. Beside it, `norDoesOneThroughTheDamagedSite` shows the PATCH and `soDoesOneThatTheDamagedSiteAcknowledges` the version. Both are expected to fail.

@@ -42,9 +42,12 @@ import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.ScscfDebts;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AmfsTest {
   private static final Amf ONE = amf("000001", "id1", "one");
@@ -943,6 +946,128 @@ class AmfsTest {
       assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
       settle();
     }
+  }
+
+  @Test
+  void noSrrNamesAnSmsfThatHasReleasedThePhone() {
+    assertNoSrrNamesTheSmsfAfter(() -> new UdmRequest.ReleaseSmsf(IMSI, prompt()));
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the answer to an SRR]")
+  void norASilentOneAfterItsAmfsPurge() {
+    assertNoSrrNamesTheSmsfAfter(() -> purge(ONE));
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the answer to an SRR]")
+  void norASilentOneAfterACancel() {
+    assertNoSrrNamesTheSmsfAfter(() -> new Maintenance.Cancel(IMSI));
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the answer to an SRR]")
+  void norASilentOneAfterTheMoveToAnMmeWithoutSms() {
+    assertNoSrrNamesTheSmsfAfter(() -> ulr(ATTACH));
+  }
+
+  @Test
+  void aBarAfterARestoreReachesALostAmfWhoseCallbackNamesTheSupi() {
+    assertABarReachesALostAmf(ONE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the notices of the bar]")
+  void andOneWhoseCallbackDoesNot() {
+    assertABarReachesALostAmf(Amf.of(IMSI, ONE.guami(), "id1", "http://one/context-7/dereg"));
+  }
+
+  @Test
+  void aNewSimRegistersOnceTheOldOnesAmfHasAnswered() {
+    assertANewSimRegistersAfter(CopyOutcome.ACCEPTED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the new SIM's ULR]")
+  void orIfThatAmfIsDead() {
+    assertANewSimRegistersAfter(CopyOutcome.UNWRITTEN);
+  }
+
+  @Test
+  void theEndOfAnAgreementReachesARoamersAmf() {
+    assertTheEndOfAnAgreementIsTold(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the notices of the edit]")
+  void alsoOneThatARestoreHasLost() {
+    assertTheEndOfAnAgreementIsTold(true);
+  }
+
+  /** The partition knows the AMF from another subscriber. */
+  private void assertTheEndOfAnAgreementIsTold(boolean isLost) {
+    int abroad = (int) Digits.pack("20801");
+    Attributes partner = Attributes.NONE.with(Attribute.PLMNS, "20801");
+    agree(partner);
+    change(Attributes.NONE.with(Attribute.ROAMING, "eu"));
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+    user.put(subscriber(IMSI + 1, Digits.NONE, 0, false));
+    user.succeed(new UdmRequest.RegisterAmf(IMSI + 1, ONE, abroad, 0, true, false, prompt()));
+    if (!isLost) {
+      user.succeed(new UdmRequest.RegisterAmf(IMSI, ONE, abroad, 0, true, false, prompt()));
+    }
+
+    agree(partner.with(Attribute.DENY, "true"));
+    while (user.state().isSweeping()) {
+      user.apply(new Command.Sweep());
+    }
+
+    assertThat(user.notices())
+        .as("the notices of the edit")
+        .hasAtLeastOneElementOfType(Notice.AmfDeregistration.class);
+  }
+
+  private void assertNoSrrNamesTheSmsfAfter(Supplier<Request.Change> end) {
+    var srr = new Request.RouteSms(IMSI, Digits.NONE, List.of(), false);
+    user.succeed(put(ONE));
+    user.succeed(smsf("one"));
+    user.waitLong();
+    assertThat(user.call(srr)).isInstanceOf(ServingAnswer.ViaSmsf.class);
+
+    user.succeed(end.get());
+    settle();
+
+    assertThat(user.call(srr)).as("the answer to an SRR").isInstanceOf(Answer.Absent.class);
+  }
+
+  /** The partition knows the AMF from another subscriber. */
+  private void assertABarReachesALostAmf(Amf amf) {
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+    registerOther(1, amf);
+
+    user.put(subscriber(IMSI, NUMBER, 0, true));
+
+    assertThat(user.notices())
+        .as("the notices of the bar")
+        .hasAtLeastOneElementOfType(Notice.AmfDeregistration.class);
+  }
+
+  private void assertANewSimRegistersAfter(CopyOutcome outcome) {
+    user.succeed(put(ONE));
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    for (int copy = 0; copy < 10; copy++) {
+      user.answer(outcome);
+    }
+
+    assertThat(user.call(ulr(ATTACH)))
+        .as("the new SIM's ULR")
+        .isNotInstanceOf(Answer.Refused.class);
   }
 
   private UdmRequest.RegisterSmsf smsf(String name) {

@@ -59,9 +59,18 @@ final class OneUser {
   }
 
   OneUser(Level level) {
+    this(level, List.of(subscriber(IMSI, NUMBER, 0, false)));
+  }
+
+  private OneUser(Level level, List<Subscriber> subscribers) {
     this.level = level;
     putService("aaa://first");
-    put(subscriber(IMSI, NUMBER, 0, false));
+    subscribers.forEach(this::put);
+  }
+
+  /** It has the profile, and no subscriber yet. */
+  static OneUser empty() {
+    return new OneUser(Level.LATEST, List.of());
   }
 
   static Subscriber subscriber(long imsi, long msisdn, int key, boolean barred) {
@@ -227,6 +236,17 @@ final class OneUser {
   void waitLong() {
     longAgo = index;
     apply(new Command.Settle(0, new Settlement(0)));
+  }
+
+  /** Logs a call that throws, and its verdict, which needs level 10. Returns the call's index. */
+  long setAside(Request.Change request) {
+    var faulty = new Command.Call(0, request);
+    var verdict = new Command.SetAside(index + 1, index + 2, Digits.NONE);
+    machine.setAside(verdict, faulty);
+    apply(faulty);
+    level = Level.V10;
+    apply(verdict);
+    return verdict.index();
   }
 
   /** Replaces the state by its own snapshot. */

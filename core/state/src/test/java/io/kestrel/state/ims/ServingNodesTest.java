@@ -506,6 +506,159 @@ class ServingNodesTest {
     user.register(OneUser.FIRST);
   }
 
+  @Test
+  void aServerThatHasRefusedItsRtrTwiceDoesNotKeepTheOldSim() {
+    assertTheOldSimIsNotRegisteredAgain(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/refusing-node-locks-a-sim-out.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the old SIM's server]")
+  void norDoesOneThatHasRefusedItThrice() {
+    assertTheOldSimIsNotRegisteredAgain(3);
+  }
+
+  @Test
+  void anEditThatKeepsRoamingSparesAPhoneOnWifiAtHome() {
+    assertWifiAtHomeOutlastsAnEdit(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/wifi-outlives-roaming.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the notices for a phone at home]")
+  void soDoesTheLossOfRoaming() {
+    assertWifiAtHomeOutlastsAnEdit(false);
+  }
+
+  @Test
+  void aGatewayLastsAsLongAsItsScscfThroughAnEdit() {
+    assertTheGatewayLastsAsLongAsTheScscf(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the gateway beside its S-CSCF]")
+  void alsoIfTheEditTakesTheImsServiceAwayAndIsUndone() {
+    assertTheGatewayLastsAsLongAsTheScscf(true);
+  }
+
+  @Test
+  void aBarAfterARestoreReachesAnScscfThatIsKnown() {
+    assertABarReachesTheScscf(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/table-of-nodes.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the notices of the bar]")
+  void andOneThatTheBackupLacks() {
+    assertABarReachesTheScscf(true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the old SIM's refresh]")
+  void anOldSimThatWeNeverSawIsNotRefreshedAfterAMarThatNobodyAnswers() {
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    user.succeed(user.mar(OneUser.FIRST));
+    assertRefusesARefresh(user);
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the old SIM's refresh]")
+  void norAfterARestore() {
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    assertThat(user.call(refresh(user))).isEqualTo(Refusal.BARRED.answer());
+    var page = user.state().eps.records.scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0);
+    Subscriber saved = page.subscribers().getFirst().subscriber();
+    var restored = OneUser.empty();
+
+    restored.put(saved);
+
+    assertRefusesARefresh(restored);
+  }
+
+  private static void assertRefusesARefresh(OneUser one) {
+    assertThat(one.call(refresh(one)))
+        .as("the old SIM's refresh")
+        .isInstanceOf(Answer.Refused.class);
+  }
+
+  private static ImsRequest.Assign refresh(OneUser one) {
+    return one.sar(OneUser.FIRST, ImsRequest.AssignmentType.RE_REGISTRATION, "");
+  }
+
+  /** The partition knows the S-CSCF from another subscriber. */
+  private void assertABarReachesTheScscf(boolean isLost) {
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+    user.put(subscriber(IMSI + 1, NUMBER + 1, 0, false));
+    Played.SCSCF.register(user, IMSI + 1, 'a');
+    if (!isLost) {
+      Played.SCSCF.register(user, IMSI, 'a');
+    }
+
+    user.put(subscriber(IMSI, NUMBER, 0, true));
+
+    assertThat(user.owed())
+        .extracting(Owed::kind)
+        .as("the notices of the bar")
+        .contains(Owed.Kind.TERMINATION);
+  }
+
+  /** Phones without a gateway hold the sweep of S-CSCFs up, so that of gateways is ahead. */
+  private void assertTheGatewayLastsAsLongAsTheScscf(boolean losesIms) {
+    long last = IMSI + 20;
+    for (long imsi = IMSI + 1; imsi <= last; imsi++) {
+      user.put(subscriber(imsi, NUMBER + imsi - IMSI, 0, false));
+      Played.SCSCF.register(user, imsi, 'a');
+    }
+    Played.IP_SM_GW.register(user, last, 'a');
+    sweep(user);
+    int row = user.state().subscribers.find(last);
+    Profile was = user.state().eps.profileOf(row);
+    Attributes meanwhile = losesIms ? Attributes.NONE : was.attributes();
+    user.succeed(
+        new Provision.PutProfile(
+            0, new Profile(was.name(), 2, 2, 0, true, true, 0, was.apns(), meanwhile)));
+    user.apply(new Command.Sweep());
+    user.succeed(new Provision.PutProfile(0, was));
+    sweep(user);
+
+    assertThat(user.state().eps.gateways.node(row) != null)
+        .as("the gateway beside its S-CSCF")
+        .isEqualTo(user.state().ims.table.scscf(row) != null);
+  }
+
+  /** A server that throttles answers 5012, and goes on with the session that it has. */
+  private void assertTheOldSimIsNotRegisteredAgain(int refusals) {
+    user.succeed(aaa(ONE, AaaStep.REGISTER));
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    for (int copy = 0; copy < refusals; copy++) {
+      user.answer(CopyOutcome.REFUSED);
+    }
+
+    user.call(aaa(ONE, AaaStep.REGISTER));
+
+    assertThat(user.notices()).as("the old SIM's server").contains(TERMINATED);
+  }
+
+  /** A registration has no network yet. Once it has one, this one's must be the home network. */
+  private void assertWifiAtHomeOutlastsAnEdit(boolean keepsRoaming) {
+    user.succeed(aaa(ONE, AaaStep.REGISTER));
+    Profile was = user.state().eps.profileOf(user.state().subscribers.find(IMSI));
+    user.succeed(
+        new Provision.PutProfile(
+            0,
+            new Profile(was.name(), 2, 2, 0, keepsRoaming, true, 0, was.apns(), was.attributes())));
+    sweep(user);
+
+    assertThat(user.notices()).as("the notices for a phone at home").doesNotContain(TERMINATED);
+  }
+
   private static Request.Change copyOf(PeerReport report) {
     return (Request.Change) Age.RETRANSMITTED.mark(report);
   }

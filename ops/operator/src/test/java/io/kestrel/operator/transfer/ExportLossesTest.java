@@ -10,6 +10,7 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.Format;
 import io.kestrel.importer.write.RowWriter;
 import io.kestrel.protocol.Profile;
+import io.kestrel.testing.FailsOnlyWith;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportLossesTest {
   private static final String FIVE_APNS =
@@ -88,6 +90,29 @@ class ExportLossesTest {
     var losses = new ExportLosses(Format.CSV, List.of(profile("default", "'apns':[]")));
     losses.count(row("default", null));
     assertThat(losses.warnings()).singleElement().asString().contains("named default");
+  }
+
+  @Test
+  void open5gsGetsAProfilesOnlySlice() throws IOException {
+    assertThat(slicesForOpen5gs("'slices':['2']")).containsExactly(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the exported slices]")
+  void andBothOfTwo() throws IOException {
+    assertThat(slicesForOpen5gs("'slices':['2','3']"))
+        .as("the exported slices")
+        .containsExactly(2, 3);
+  }
+
+  private static List<Integer> slicesForOpen5gs(String tariff) throws IOException {
+    var text = new StringWriter();
+    new RowWriter(Format.OPEN5GS, text, List.of(profile("gold", tariff)), 1, Optional.empty())
+        .write(row("gold", null));
+    return Json.MAPPER.readTree(text.toString()).findValues("sst").stream()
+        .map(sst -> sst.asInt())
+        .toList();
   }
 
   private static Profile profile(String name, String fields) {

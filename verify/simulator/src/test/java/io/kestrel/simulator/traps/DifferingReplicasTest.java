@@ -20,14 +20,17 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.WriteDate;
+import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One replica's memory changes behind the log's back. */
 class DifferingReplicasTest {
@@ -302,6 +305,156 @@ class DifferingReplicasTest {
       assertThat(sqns.stream().map(Sqn::seq)).hasSize(6).isSorted().doesNotHaveDuplicates();
       card.delete();
     });
+  }
+
+  @Test
+  void aPatchThroughASoundSiteSpreadsNoDamagedField() {
+    assertAPatchSpreadsNothing(C);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/flipped-bit-acknowledges-a-write.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the AMF field at a sound site]")
+  void norDoesOneThroughTheDamagedSite() {
+    assertAPatchSpreadsNothing(B);
+  }
+
+  @Test
+  void aBarThroughASoundSiteHoldsBesideAFlippedVersion() {
+    assertAnAcknowledgedBarHolds(C);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/flipped-bit-acknowledges-a-write.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the acknowledged bar]")
+  void soDoesOneThatTheDamagedSiteAcknowledges() {
+    assertAnAcknowledgedBarHolds(B);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/odd-site-spreads-its-state.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the SQNs across restarts]")
+  void aRestartBeforeTheComparisonRepeatsNoSqnOfAWrongOffset() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      tamper(
+          s, B, Card.INDEX, (table, row) -> table.raiseOffset(row, table.offset(row) + 3 * WINDOW));
+      List<Long> sqns = new ArrayList<>(card.fetch(B, 3));
+      for (int restart = 0; restart < 4; restart++) {
+        s.restart(B);
+        s.run(3000);
+        sqns.addAll(card.fetch(B, 3));
+      }
+      assertThat(sqns).hasSize(15).as("the SQNs across restarts").doesNotHaveDuplicates();
+      card.delete();
+    });
+  }
+
+  @Test
+  void theOddOneIsStillTheOddOneWhenASuspendedSiteReturns() {
+    assertTheOddOneStaysOdd(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/odd-site-spreads-its-state.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the keys at the returning site]")
+  void alsoIfTheOtherSiteHasLostItsDiskMeanwhile() {
+    assertTheOddOneStaysOdd(true);
+  }
+
+  private static void assertAPatchSpreadsNothing(int through) {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      int sound = cardAt(s, A).amf();
+      tamper(s, B, Card.INDEX, (table, row) -> table.setAmf(row, sound ^ 4));
+      s.await(patchABar(s, through));
+      s.run(200);
+      assertThat(cardAt(s, A).amf()).as("the AMF field at a sound site").isEqualTo(sound);
+      mendB(s);
+      card.delete();
+    });
+  }
+
+  private static void assertAnAcknowledgedBarHolds(int through) {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      tamper(s, B, Card.INDEX, (table, row) -> table.raiseVersionTo(row, table.version(row) ^ 4));
+      boolean acknowledged = s.await(patchABar(s, through)).succeeded();
+      s.run(200);
+      assertThat(cardAt(s, A).barred()).as("the acknowledged bar").isEqualTo(acknowledged);
+      mendB(s);
+      card.delete();
+    });
+  }
+
+  /** Site A has taken a whole state, so its log cannot fill an empty disk. */
+  private static void assertTheOddOneStaysOdd(boolean losesADisk) {
+    Story.tellOnce(
+        1,
+        LostNodeTest.QUICK,
+        s -> {
+          long sound = keysOfTheFirst(s, C);
+          spoilKeys(s, A, 0);
+          compare(s);
+          rebuild(s, A);
+          spoilKeys(s, A, 0);
+          assertThat(compare(s).oddSite()).isEqualTo(A);
+          s.run(2000);
+          s.node(C).kill();
+          s.run(10_000);
+          assertThat(s.replica(B).suspendedSites()).isEqualTo(1 << C);
+          if (losesADisk) {
+            s.node(B).kill();
+            s.wipe(B);
+          }
+          s.run(8000);
+          s.node(C).start();
+          s.run(10_000);
+          assertThat(keysOfTheFirst(s, C)).as("the keys at the returning site").isEqualTo(sound);
+          assertThat(compare(s).oddSite()).isEqualTo(A);
+          rebuild(s, A);
+        });
+  }
+
+  /** As the API does, it writes back all that this site has but the keys. */
+  private static Reply patchABar(Story s, int site) {
+    Subscriber read = cardAt(s, site);
+    var barred =
+        new Subscriber(
+            read.imsi(),
+            read.msisdn(),
+            new byte[0],
+            read.amf(),
+            0,
+            read.profile(),
+            true,
+            List.of());
+    int version = s.cluster.memory(site, 0).orElseThrow().subscribers.versionOf(Card.IMSI);
+    return s.operator.call(
+        site, new Provision.Put(barred, version, false, WriteDate.PROMPT.over(read)));
+  }
+
+  private static Subscriber cardAt(Story s, int site) {
+    return requireNonNull(s.cluster.memory(site, 0).orElseThrow().eps.records.stored(Card.IMSI));
+  }
+
+  private static long keysOfTheFirst(Story s, int site) {
+    SubscriberTable table = s.cluster.memory(site, 0).orElseThrow().subscribers;
+    return table.keysFingerprint(table.find(TestSubscribers.packedImsi(0)));
+  }
+
+  private static void mendB(Story s) {
+    if (compare(s).oddSite() == B) {
+      rebuild(s, B);
+    }
   }
 
   private static void spoilKeys(Story s, int site, int subscriber) {

@@ -25,6 +25,7 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.ShardTables.Spot;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An entry makes the code throw. No process ends, and its subscriber alone is refused. */
 class PoisonTest {
@@ -752,6 +754,78 @@ class PoisonTest {
       s.succeed(s.first.authenticate(ALICE, A, 1));
       s.succeed(s.first.register(ALICE, A));
     });
+  }
+
+  @Test
+  void aPartitionGoesOnBesideASiteThatDiedBeforeTheEntry() {
+    assertBobRegistersBesideADeadSite(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/proof-before-a-verdict.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[a neighbour's ULR]")
+  void andBesideOneThatDiedAfterIt() {
+    assertBobRegistersBesideADeadSite(true);
+  }
+
+  @Test
+  void theEndOfAHoldAlertsItsCentre() {
+    assertALaterHoldEnds(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the centres that still wait]")
+  void alsoAfterTheEndOfAnotherHoldHasThrown() {
+    assertALaterHoldEnds(true);
+  }
+
+  private static void assertBobRegistersBesideADeadSite(boolean hadTheEntry) {
+    Story.tellOnce(
+        1,
+        QUICK,
+        BOB + 1,
+        s -> {
+          if (!hadTheEntry) {
+            s.node(C).kill();
+            s.run(2000);
+          }
+          Runnable cure = poison(s, ALICE, 1 << A | 1 << B, false);
+          s.await(s.second.register(ALICE, hadTheEntry ? C : A));
+          s.node(C).kill();
+          s.run(20_000);
+          assertThat(s.await(s.first.register(BOB, A)).succeeded())
+              .as("a neighbour's ULR")
+              .isTrue();
+          resume(s, cure);
+        });
+  }
+
+  private static void assertALaterHoldEnds(boolean throwsAtAlice) {
+    Story.tellOnce(
+        1,
+        QUICK,
+        BOB + 1,
+        s -> {
+          s.succeed(s.first.register(ALICE, A));
+          s.succeed(s.first.register(BOB, A));
+          s.run(75_000);
+          s.succeed(s.clients.centre().reportAbsent(ALICE, B));
+          List<Runnable> cures =
+              throwsAtAlice
+                  ? SITES.stream().map(site -> poisonAlerts(s, site)).toList()
+                  : List.of();
+          s.run(110_000);
+          s.succeed(s.clients.centre().reportAbsent(BOB, B));
+          s.run(110_000);
+          assertThat(s.clients.centre().awaited())
+              .as("the centres that still wait")
+              .doesNotContainKey(TestSubscribers.msisdn(BOB));
+          resume(s, () -> cures.forEach(Runnable::run));
+          s.run(90_000);
+        });
   }
 
   private static void tell(Consumer<Story> plot) {
