@@ -174,6 +174,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An operator's trial of 0.9.0](operators-trial-of-0.9.0.md)
 - [The check of 0.9.0](check-of-0.9.0.md)
 - [Testers and second readers of 0.9.1](check-of-0.9.1.md)
+- [The simulator's sweep for 0.9.1](sweep-before-0.9.1.md)
 - [The time that the tests take](test-time.md)
 
 ## Further decisions and reviews
