@@ -12,8 +12,9 @@ Each find has a note in [`bugs/`](bugs/), or a line in the [known issues](../doc
 | The fixes of the feed, catch-ups, graves and INDs | 1 | 2,700 states of the feed; 9,156 vectors through hung, full, old and empty disks |
 | The fixes of serving nodes and answers | 9 | 19 comparisons in a cluster mixed with 0.9.0 |
 | The fixes of containment | 3 | 53,547 requests in 14 rounds of faults, of which 8,132 failed. The sites never differed. |
+| The late fixes | 2 incomplete fixes, both open | 12 acknowledged writes through wipes and reboots in halts; 344 AIRs through three waivers; 3,000 registrations and 900 owed cancels through two restores |
 
-Over half of the last four testers' finds were caused by the fixes themselves.
+Many finds of the testers of fixes were caused by those fixes.
 
 ## What the real 0.9.0 showed
 

@@ -7,3 +7,5 @@
 **Fix.** From level 10 on, a peer's report to a recovery says how many of its last entries have never passed between the two sites. With both reports, those do not count.
 
 **Test.** `PoisonTest.orIfTheDeadOneRecoversBeforeTheirWords`.
+
+**Still open.** A later tester, a model, halted one of four partitions in this way in 3 of 5 runs after a wipe, and 1 of 2 after a reboot. By reading, `Embargo.lastShared` counts the entries that the new, recovering process was sent as shared with the former one.
