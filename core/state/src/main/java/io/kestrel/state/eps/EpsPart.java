@@ -180,6 +180,14 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
+  public @Nullable NodeRegistration servingSmsf(int row) {
+    NodeRegistration smsf = smsfs.node(row);
+    return smsf != null && otherCore != null && otherCore.leftIndex(row) > smsfs.lastIndex(row)
+        ? null
+        : smsf;
+  }
+
+  @Override
   public boolean mayBeElsewhere(int row) {
     return (otherCore != null && otherCore.hasAmf(row)) || unlocated.isUnlocated(row);
   }

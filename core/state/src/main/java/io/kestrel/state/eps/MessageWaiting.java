@@ -93,7 +93,7 @@ public final class MessageWaiting {
               request.imsi, found.msisdn, gateway, found.status, found.mpsPriority));
     }
     ServingNode mme = mmeForTexts(row);
-    NodeRegistration smsf = state.smsfs.node(row);
+    NodeRegistration smsf = state.servingSmsf(row);
     if (mme == null && smsf == null) {
       return found.absent(table.has(row, Flag.PURGED) ? Absence.PURGED : Absence.DEREGISTERED);
     }
@@ -196,7 +196,7 @@ public final class MessageWaiting {
       return reported(row, entry, report, null);
     }
     ServingNode mme = state.registrations.mme(row);
-    NodeRegistration smsf = state.smsfs.node(row);
+    NodeRegistration smsf = state.servingSmsf(row);
     // A centre that knows of no SMSFs has had that one's name as an MME's.
     boolean ofFormerMme =
         report.namesMme()
@@ -235,7 +235,7 @@ public final class MessageWaiting {
     if (full
         && entry.since(V8)
         && state.registrations.mme(row) == null
-        && !state.smsfs.serves(row)) {
+        && state.servingSmsf(row) == null) {
       return null; // It may be of a former SIM, and a new one never reports free memory.
     }
     if (full && entry.since(V6)) {
@@ -289,7 +289,7 @@ public final class MessageWaiting {
   }
 
   private boolean isRegistered(int row) {
-    return mmeForTexts(row) != null || state.smsfs.serves(row);
+    return mmeForTexts(row) != null || state.servingSmsf(row) != null;
   }
 
   private @Nullable ServingNode mmeForTexts(int row) {

@@ -26,6 +26,12 @@ public interface EpsAccess {
   /** Null if there is none, or if it has purged the phone. */
   @Nullable ServingNode servingMme(int row);
 
+  /**
+   * Null also while the phone is off 5G. The SMSF stays stored then, since one that has not heard
+   * so need not register again at the phone's return (TS 23.502 4.13.3.1).
+   */
+  @Nullable NodeRegistration servingSmsf(int row);
+
   /** Whether an AMF has the phone, or its registration may have been lost. */
   boolean mayBeElsewhere(int row);
 

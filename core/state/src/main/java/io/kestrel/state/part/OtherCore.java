@@ -6,6 +6,9 @@ import io.kestrel.state.entry.Applying;
 public interface OtherCore {
   boolean hasAmf(int row);
 
+  /** The entry by which the phone has left 5G, or 0 if it may be there. */
+  long leftIndex(int row);
+
   /** An MME has taken the subscriber from its AMF, if it has one. */
   void onMovedToMme(Applying entry, int row, boolean attaches);
 

@@ -133,6 +133,12 @@ public final class Amfs implements OtherCore, NodeRules {
   }
 
   @Override
+  public long leftIndex(int row) {
+    NodeRegistration node = table.node(row);
+    return eps.isAt(Level.V10) && (node == null || node.purged()) ? table.lastIndex(row) : 0;
+  }
+
+  @Override
   public void onMovedToMme(Applying entry, int row, boolean attaches) {
     registrar.displace(
         entry, row, attaches ? Owed.Kind.AMF_ANEW_AT_MME : Owed.Kind.AMF_MOVE_TO_MME);

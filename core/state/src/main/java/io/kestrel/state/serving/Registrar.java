@@ -125,7 +125,8 @@ final class Registrar implements NodeKind {
       ServingRequest.Sender sender,
       NodeRegistration node,
       long rivalIndex) {
-    Refusal refusal = refusalIfLate(entry, row, sender, rivalIndex, node.equals(table.node(row)));
+    boolean changesNothing = node.equals(table.node(row)) && rivalIndex <= table.lastIndex(row);
+    Refusal refusal = refusalIfLate(entry, row, sender, rivalIndex, changesNothing);
     if (refusal == null) {
       onSeen(entry, node);
       refusal = take(entry, row, node, usualReplacement());

@@ -117,7 +117,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
     List<NodeRegistration> nodes = new ArrayList<>(0);
     for (Registrar each : registrars) {
       NodeRegistration node = each.table.node(row);
-      if (node != null) {
+      if (node != null && (each != udm.smsfs.registrar || each.eps.servingSmsf(row) != null)) {
         nodes.add(node);
       }
     }

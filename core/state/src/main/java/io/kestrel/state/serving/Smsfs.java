@@ -120,11 +120,11 @@ final class Smsfs implements NodeRules {
     return late != null && entry.since(Level.V10) ? late.answer() : Answer.DONE;
   }
 
-  /** The entry by which the phone has left 5G for an MME, or 0. */
+  /** The entry by which the phone has left 5G, or 0. */
   private long leftIndex(Applying entry, int row) {
     return entry.since(Level.V10) && !amfs.hasAmf(row) && eps.servingMme(row) != null
         ? subscribers.registeredIndex(row)
-        : 0;
+        : amfs.leftIndex(row);
   }
 
   private @Nullable Refusal refusal(int row) {

@@ -54,7 +54,7 @@ public final class UdmRules {
         ? new ServingAnswer.UdmData(
             eps.subscriptionIn(row, abroad),
             amfs.registrar.table.confirmed(row),
-            smsfs.registrar.table.node(row))
+            eps.servingSmsf(row))
         : refusal.answer();
   }
 

@@ -8,6 +8,7 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Agreement;
 import io.kestrel.protocol.Amf;
@@ -954,24 +955,57 @@ class AmfsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the answer to an SRR]")
   void norASilentOneAfterItsAmfsPurge() {
     assertNoSrrNamesTheSmsfAfter(() -> purge(ONE));
   }
 
   @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the answer to an SRR]")
   void norASilentOneAfterACancel() {
     assertNoSrrNamesTheSmsfAfter(() -> new Maintenance.Cancel(IMSI));
   }
 
   @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the answer to an SRR]")
   void norASilentOneAfterTheMoveToAnMmeWithoutSms() {
     assertNoSrrNamesTheSmsfAfter(() -> ulr(ATTACH));
+  }
+
+  @Test
+  void aSilentSmsfIsNamedAgainAndItsCentreAlertedOnceThePhoneIsBack() {
+    assertNoSrrNamesTheSmsfAfter(() -> purge(ONE));
+    var centre = new ServiceCentre(new Host("centre", "epc"), NUMBER);
+    var srr = new Request.RouteSms(IMSI, Digits.NONE, List.of(centre), false);
+    user.call(srr);
+    user.reload();
+    assertThat(user.state().serving.nodesOf(row())).as("a backup's nodes").containsExactly(node());
+
+    user.succeed(initial(ONE));
+
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.Alert.class);
+    assertThat(user.call(srr)).isInstanceOf(ServingAnswer.ViaSmsf.class);
+  }
+
+  @Test
+  void onlyAPromptRegistrationBringsAnSmsfBackWithoutItsAmf() {
+    assertNoSrrNamesTheSmsfAfter(() -> new Maintenance.Cancel(IMSI));
+    user.succeed(put(ONE));
+    user.waitLong();
+    user.succeed(purge(ONE));
+
+    assertThat(user.call(late(smsf("one")))).isEqualTo(YIELDED);
+    assertThat(user.state().eps.servingSmsf(row())).isNull();
+    user.succeed(smsf("one"));
+    assertThat(user.state().eps.servingSmsf(row())).isNotNull();
+  }
+
+  @Test
+  void beforeFinalizingAnSmsfOutlastsItsAmf() {
+    var earlier = new OneUser(Level.V9);
+    earlier.succeed(put(ONE));
+    earlier.succeed(smsf("one"));
+    earlier.succeed(new Maintenance.Cancel(IMSI));
+
+    assertThat(earlier.call(new Request.RouteSms(IMSI, Digits.NONE, List.of(), false)))
+        .isInstanceOf(ServingAnswer.ViaSmsf.class);
   }
 
   @Test

@@ -138,7 +138,7 @@ enum Played {
                   instanceof ServingAnswer.UdmData data
               ? hostOf(data.amf())
               : hostOf(user.state().serving.amfs.of(row));
-      case SMSF -> hostOf(user.state().eps.smsfs.node(row));
+      case SMSF -> hostOf(user.state().eps.servingSmsf(row));
     };
   }
 
