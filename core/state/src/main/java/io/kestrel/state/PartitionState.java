@@ -74,8 +74,7 @@ public final class PartitionState {
             subscribers,
             notices,
             eps,
-            ims::mayRegister,
-            ims::forShUser);
+            ims);
     eps.nodes.add(ims.scscfs);
     serving.kinds().forEach(eps.nodes::add);
     eps.records.goByLevel(this::level);

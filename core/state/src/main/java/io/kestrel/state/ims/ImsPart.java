@@ -1,5 +1,6 @@
 package io.kestrel.state.ims;
 
+import io.kestrel.state.part.ImsAccess;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -43,7 +44,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What a partition holds for Cx and Sh, and the way from each change to its rule. */
-public final class ImsPart implements Part<ImsRequest.ImsChange> {
+public final class ImsPart implements Part<ImsRequest.ImsChange>, ImsAccess {
   /**
    * The refusal of an abridged request whose row has changed. Its proposer then sends all of it.
    */
@@ -252,11 +253,17 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
                 : rule.apply(row, profile));
   }
 
-  /** The same for another part's rule, which gets the row. */
+  @Override
   public Answer forShUser(ImsRequest.User user, IntFunction<Answer> rule) {
     return forShUser(user, (row, _) -> rule.apply(row));
   }
 
+  @Override
+  public void reviewScscf(Applying entry, int row) {
+    scscfNotices.review(entry, row);
+  }
+
+  @Override
   public boolean mayRegister(int row) {
     return hasService(row) && !isBarred(row);
   }

@@ -1,5 +1,7 @@
 package io.kestrel.state.serving;
 
+import io.kestrel.state.part.ImsAccess;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
@@ -11,7 +13,6 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.part.EpsAccess;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,12 @@ final class IpSmGateways implements NodeRules {
   final Registrar registrar;
   private final SubscriberTable subscribers;
   private final EpsAccess eps;
-  private final IntPredicate mayRegisterInIms;
+  private final ImsAccess ims;
 
-  IpSmGateways(ServingTable table, Surroundings world, IntPredicate mayRegisterInIms) {
+  IpSmGateways(ServingTable table, Surroundings world, ImsAccess ims) {
     subscribers = world.subscribers();
     eps = world.eps();
-    this.mayRegisterInIms = mayRegisterInIms;
+    this.ims = ims;
     registrar = new Registrar(table, this, world);
   }
 
@@ -47,7 +48,7 @@ final class IpSmGateways implements NodeRules {
 
   @Override
   public boolean mayServe(int row, NodeRegistration node) {
-    return mayRegisterInIms.test(row);
+    return ims.mayRegister(row);
   }
 
   @Override
@@ -73,8 +74,13 @@ final class IpSmGateways implements NodeRules {
   @Override
   public void onSimEnded(Applying entry, int row) {}
 
+  /** Only a new registration brings it back, and the edit may be undone before the S-CSCF's turn. */
   @Override
-  public void onSwept(Applying entry, int row) {}
+  public void onSwept(Applying entry, int row) {
+    if (entry.since(Level.V10)) {
+      ims.reviewScscf(entry, row);
+    }
+  }
 
   /** For a PUR whose identities have passed. */
   Answer apply(Applying entry, int row, ServingRequest.RegisterGateway pur) {

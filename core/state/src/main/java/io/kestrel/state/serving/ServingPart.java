@@ -1,5 +1,6 @@
 package io.kestrel.state.serving;
 
+import io.kestrel.state.part.ImsAccess;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -28,17 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class ServingPart implements Part<ServingRequest.NodeChange> {
   private static final int SWEEPS = 249;
 
-  /** Runs a rule for the row of a user of Sh, once its identities have passed. */
-  public interface ShUsers {
-    Answer with(ImsRequest.User user, IntFunction<Answer> rule);
-  }
-
   public final AaaServers aaa;
   public final Amfs amfs;
   public final UdmRules udm;
   public final EarlierRules earlier;
   private final IpSmGateways gateways;
-  private final ShUsers shUsers;
+  private final ImsAccess ims;
 
   /** In the order of {@link NodeRegistration.Kind}. */
   private final List<Registrar> registrars;
@@ -51,11 +47,10 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
       SubscriberTable subscribers,
       OwedNotices notices,
       EpsAccess eps,
-      IntPredicate mayRegisterInIms,
-      ShUsers shUsers) {
-    this.shUsers = shUsers;
+      ImsAccess ims) {
+    this.ims = ims;
     var world = new Surroundings(subscribers, notices, eps, tables.memory);
-    gateways = new IpSmGateways(ofGateways, world, mayRegisterInIms);
+    gateways = new IpSmGateways(ofGateways, world, ims);
     aaa = new AaaServers(new ServingTable(NodeRegistration.Kind.AAA_SERVER, tables.memory), world);
     amfs = new Amfs(new ServingTable(NodeRegistration.Kind.AMF, tables.memory), world);
     udm = new UdmRules(amfs, ofSmsfs, world);
@@ -92,7 +87,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   public Answer apply(Applying entry, ServingRequest.NodeChange change) {
     return switch (change) {
       case ServingRequest.RegisterGateway pur ->
-          shUsers.with(pur.user(), row -> gateways.apply(entry, row, pur));
+          ims.forShUser(pur.user(), row -> gateways.apply(entry, row, pur));
       case ServingRequest.AssignAaa sar -> aaa.apply(entry, sar);
       case UdmRequest.Write write -> udm.apply(entry, write);
       case UdmRequest.Review review -> udm.review(entry, review.imsi());

@@ -540,8 +540,6 @@ class ServingNodesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the gateway beside its S-CSCF]")
   void alsoIfTheEditTakesTheImsServiceAwayAndIsUndone() {
     assertTheGatewayLastsAsLongAsTheScscf(true);
   }
