@@ -3,6 +3,8 @@ package io.kestrel.state.eps;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 
+import io.kestrel.state.entry.UlrEntry;
+import io.kestrel.protocol.Request;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Debt;
@@ -308,12 +310,29 @@ public final class Registrations {
     state.subscribers.setMme(row, id);
   }
 
-  void cancel(int row, Applying entry, Owed.Kind kind) {
+  /** Returns what the update that it replaces would have withdrawn. */
+  Withdrawn cancel(int row, Applying entry, Owed.Kind kind) {
     ServingNode mme = mme(row);
-    if (mme != null) {
-      dropUpdate(row);
-      boolean purged = cancelsAsPurged(row, entry);
-      owe(row, entry, kind, mme.host(), purged ? Owed.PURGED : Withdrawn.NOTHING);
+    if (mme == null) {
+      return Withdrawn.NOTHING;
+    }
+    Withdrawn dropped = dropUpdate(row);
+    boolean purged = cancelsAsPurged(row, entry);
+    owe(row, entry, kind, mme.host(), purged ? Owed.PURGED : Withdrawn.NOTHING);
+    return dropped;
+  }
+
+  /** A phone that moves keeps its sessions, and so its failed P-CSCF. One that attaches does not. */
+  void passRestorationOn(int row, Applying entry, UlrEntry ulr) {
+    if (!ulr.has(Request.UpdateLocation.ATTACH)
+        && (ulr.mme.features() & TariffFeatures.PCSCF_RESTORATION) != 0) {
+      state.notices.owe(
+          ulr.imsi,
+          Owed.Kind.UPDATE,
+          ulr.mme.host(),
+          state.subscribers.carrier(row),
+          entry.index(),
+          Withdrawn.FAILED_PCSCF);
     }
   }
 

@@ -48,24 +48,26 @@ final class UlrStep {
   void reroute(int row, Applying entry, UlrEntry ulr, int mmeId, @Nullable ServingNode previous) {
     long carrier = Carrier.of(ulr.route, entry.site());
     boolean otherCarrier;
+    boolean lacksPcscf = false;
     if (previous != null && previous.host().key() == ulr.hostKey()) {
       otherCarrier =
           table.registeredIndex(row) > entry.quietIndex() && table.carrier(row) != carrier;
     } else {
-      if (previous != null) {
-        cancel(row, entry, ulr, mmeId, previous.host());
-      }
+      lacksPcscf = previous != null && cancel(row, entry, ulr, mmeId, previous.host());
       otherCarrier = notices.onReturn(ulr.imsi, ulr.hostKey(), carrier, entry.quietIndex());
       noteArrival(row, entry);
     }
     table.setCarrier(row, otherCarrier ? Carrier.of(Carrier.ANY_ROUTE, entry.site()) : carrier);
+    if (lacksPcscf) {
+      state.registrations.passRestorationOn(row, entry, ulr);
+    }
   }
 
   /**
    * A fresh cancel cannot be found until its entry ends, and the rules for a first ULR look for
-   * one. A ULR that names its MME is too rare to need one.
+   * one. A ULR that names its MME is too rare to need one. Returns whether that MME was owed a P-CSCF's restoration.
    */
-  private void cancel(int row, Applying entry, UlrEntry ulr, int mmeId, Host former) {
+  private boolean cancel(int row, Applying entry, UlrEntry ulr, int mmeId, Host former) {
     Registrations registrations = state.registrations;
     if (mmeId != Catalogue.NONE
         && entry.since(V8)
@@ -77,10 +79,10 @@ final class UlrStep {
           table.carrier(row),
           registrations.answerIndex(row, entry),
           registrations.cancelsAsPurged(row, entry));
-    } else {
-      tables.ulrsOffFlatPath++;
-      registrations.cancel(row, entry, Owed.Kind.CANCEL);
+      return false;
     }
+    tables.ulrsOffFlatPath++;
+    return registrations.cancel(row, entry, Owed.Kind.CANCEL).hasPcscf();
   }
 
   private void noteArrival(int row, Applying entry) {

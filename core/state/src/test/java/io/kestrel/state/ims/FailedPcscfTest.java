@@ -55,10 +55,6 @@ class FailedPcscfTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restoration-is-not-owed.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the new MME's restoration]")
   void itFollowsThePhoneToAnotherMme() {
     reportFailure();
     user.answer(CopyOutcome.UNWRITTEN);
@@ -66,6 +62,14 @@ class FailedPcscfTest {
     assertThat(user.notices())
         .as("the new MME's restoration")
         .anyMatch(notice -> notice instanceof Notice.Update update && update.restoresPcscf());
+  }
+
+  @Test
+  void butNotToAnAttachWhichBringsANewPcscf() {
+    reportFailure();
+    user.answer(CopyOutcome.UNWRITTEN);
+    attach(user, new Host("other", "epc"), Request.UpdateLocation.ATTACH);
+    assertThat(user.notices()).containsExactly(new Notice.Cancel(false));
   }
 
   @Test
@@ -98,9 +102,13 @@ class FailedPcscfTest {
   }
 
   private static void attach(OneUser user, Host host) {
+    attach(user, host, 0);
+  }
+
+  private static void attach(OneUser user, Host host, int flags) {
     var mme =
         new ServingNode(host, Digits.NONE, TariffFeatures.PCSCF_RESTORATION, ServingNode.NO_PLMN);
-    user.succeed(new Request.UpdateLocation(IMSI, mme, host.key(), OneUser.ROUTE, false, 0, 0));
+    user.succeed(new Request.UpdateLocation(IMSI, mme, host.key(), OneUser.ROUTE, false, 0, flags));
   }
 
   private void assertUpdate(boolean restores) {
