@@ -37,6 +37,8 @@ public final class Customers {
   private static final int MAX_UNDECIDED = 4;
   private static final int SECOND_NUMBER = 100;
 
+  private record OpenCall(int customer, long call, Step step) {}
+
   final DeletedSims deletedSims;
   private final World world;
   private final Cluster cluster;
@@ -45,6 +47,9 @@ public final class Customers {
   private final Set<Integer> revoked = new HashSet<>();
   private final Set<Integer> rekeyed = new HashSet<>();
   private final LostLocations locations;
+
+  /** A loss may yet come before one of these, and another answer may show its cut-off first. */
+  private final List<OpenCall> locatedPuts = new ArrayList<>();
 
   public Customers(World world, Cluster cluster, History history, Clients clients) {
     this.world = world;
@@ -245,9 +250,14 @@ public final class Customers {
     }
     long call = of(customer).begin(step, world.nowNanos());
     world.trace(() -> "@%d subscriber=%d %s is sent".formatted(call, customer, step));
-    allowACutOff(customer, step);
+    var open = new OpenCall(customer, call, step);
+    if (step instanceof Step.Put && !allowACutOff(open)) {
+      locatedPuts.add(open);
+    }
     reply.then(_ -> {
-      allowACutOff(customer, step);
+      locatedPuts.remove(open);
+      locatedPuts.removeIf(put -> put.customer == customer && allowACutOff(put));
+      allowACutOff(open);
       world.trace(() ->
           "@%d subscriber=%d %s %s".formatted(call, customer, reply.outcome(), reply.summary()));
       if ((step instanceof Step.Delete || step instanceof Step.Cancel)
@@ -265,12 +275,15 @@ public final class Customers {
     });
   }
 
-  private void allowACutOff(int customer, Step step) {
-    if (step instanceof Step.Put put && locations.isLost(customer)) {
-      Explanations model = of(customer);
-      model.inDoubt(
-          model.begin(new Step.CutOffUnlocated(put.line()), world.nowNanos()), world.nowNanos());
+  /** Returns whether it has. */
+  private boolean allowACutOff(OpenCall open) {
+    if (!(open.step instanceof Step.Put put) || !locations.isLost(open.customer)) {
+      return false;
     }
+    Explanations model = of(open.customer);
+    model.inDoubt(
+        model.begin(new Step.CutOffUnlocated(put.line()), world.nowNanos()), world.nowNanos());
+    return true;
   }
 
   private boolean explains(Explanations model, long call, Step step, Reply reply) {
