@@ -136,6 +136,9 @@ final class CatalogueChanges {
                       replaced.getOrDefault(both.before, items.find(both.before)),
                       items.find(both.after)));
       var lostAbroad = new Withdrawn(0, abroad.lostContextsOf(before.profile()));
+      if (entry.since(Level.V10) && abroad.deniesMore()) {
+        lostAbroad = lostAbroad.and(Withdrawn.SOME_AMFS);
+      }
       if (!before.profile().equals(slot.tariff.profile())) {
         state.plans.spread(
             slot,

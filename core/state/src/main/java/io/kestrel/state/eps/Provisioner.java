@@ -5,6 +5,7 @@ import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
 
+import io.kestrel.state.tariff.AgreementChange;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -403,7 +404,9 @@ final class Provisioner {
               row, entry, state.sentApns.narrow(change, row, state.registrations.mme(row)))) {
         updates++;
       }
-      updates += tellLostNodes(row, entry, change) ? 1 : 0;
+      // A lost AMF may be in any network.
+      Withdrawn anywhere = plans.changeAtSweep(state.planOf(row), AgreementChange.EVERYWHERE);
+      updates += tellLostNodes(row, entry, anywhere) ? 1 : 0;
     }
     plans.endStep(table.size(), entry);
     if (plans.sweepRow == Plans.NONE) {

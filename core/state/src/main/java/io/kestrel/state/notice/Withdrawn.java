@@ -61,6 +61,9 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   /** What a bar takes: see {@link #lostKinds}. */
   public static final Withdrawn OTHER_NODES = new Withdrawn(AMFS | AAA_SERVERS, List.of());
 
+  /** What an agreement takes that denies a network. */
+  public static final Withdrawn SOME_AMFS = new Withdrawn(AMFS, List.of());
+
   /** The phone is to give up its P-CSCF, which has failed. */
   public static final Withdrawn FAILED_PCSCF = new Withdrawn(PCSCF, List.of());
 

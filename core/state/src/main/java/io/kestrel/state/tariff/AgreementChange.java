@@ -30,6 +30,7 @@ public final class AgreementChange {
 
   private final Set<Apns> lists = new HashSet<>();
   private long reach;
+  private boolean deniesMore;
 
   public AgreementChange(@Nullable SharedItem before, @Nullable SharedItem after) {
     compare(before, after, "", ~HOME);
@@ -49,6 +50,11 @@ public final class AgreementChange {
     return reach;
   }
 
+  /** Whether some network may no longer serve a subscriber that it could. */
+  public boolean deniesMore() {
+    return deniesMore;
+  }
+
   /** The Context-Identifiers of the APNs that some network no longer allows. */
   public List<Integer> lostContextsOf(Profile profile) {
     return profile.apns().stream()
@@ -64,7 +70,10 @@ public final class AgreementChange {
     Attributes is = after == null ? Attributes.NONE : after.conditionsIn(plmn);
     if (!was.equals(is)) {
       reach |= places;
-      lists.add(new Apns(was.list(Attribute.ALLOWED_APNS), is.list(Attribute.ALLOWED_APNS)));
+      var apns = new Apns(was.list(Attribute.ALLOWED_APNS), is.list(Attribute.ALLOWED_APNS));
+      lists.add(apns);
+      deniesMore |=
+          !was.has(Attribute.DENY) && (is.has(Attribute.DENY) || !apns.before.equals(apns.after));
     }
   }
 }

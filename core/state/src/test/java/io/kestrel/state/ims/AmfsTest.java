@@ -1038,8 +1038,6 @@ class AmfsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the notices of the edit]")
   void alsoOneThatARestoreHasLost() {
     assertTheEndOfAnAgreementIsTold(true);
   }
