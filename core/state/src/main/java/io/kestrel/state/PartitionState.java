@@ -66,15 +66,7 @@ public final class PartitionState {
     eps =
         new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber, numbers, quarantine);
     ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps);
-    serving =
-        new ServingPart(
-            tables,
-            eps.gateways,
-            eps.smsfs,
-            subscribers,
-            notices,
-            eps,
-            ims);
+    serving = new ServingPart(tables, eps.gateways, eps.smsfs, subscribers, notices, eps, ims);
     eps.nodes.add(ims.scscfs);
     serving.kinds().forEach(eps.nodes::add);
     eps.records.goByLevel(this::level);

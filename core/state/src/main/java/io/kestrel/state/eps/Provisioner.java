@@ -5,7 +5,6 @@ import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
 
-import io.kestrel.state.tariff.AgreementChange;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -28,6 +27,7 @@ import io.kestrel.state.part.Changes.Event;
 import io.kestrel.state.table.Graves;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
+import io.kestrel.state.tariff.AgreementChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

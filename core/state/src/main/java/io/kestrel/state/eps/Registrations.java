@@ -3,8 +3,6 @@ package io.kestrel.state.eps;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 
-import io.kestrel.state.entry.UlrEntry;
-import io.kestrel.protocol.Request;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Debt;
@@ -12,9 +10,11 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
@@ -322,7 +322,9 @@ public final class Registrations {
     return dropped;
   }
 
-  /** A phone that moves keeps its sessions, and so its failed P-CSCF. One that attaches does not. */
+  /**
+   * A phone that moves keeps its sessions, and so its failed P-CSCF. One that attaches does not.
+   */
   void passRestorationOn(int row, Applying entry, UlrEntry ulr) {
     if (!ulr.has(Request.UpdateLocation.ATTACH)
         && (ulr.mme.features() & TariffFeatures.PCSCF_RESTORATION) != 0) {

@@ -65,7 +65,8 @@ final class UlrStep {
 
   /**
    * A fresh cancel cannot be found until its entry ends, and the rules for a first ULR look for
-   * one. A ULR that names its MME is too rare to need one. Returns whether that MME was owed a P-CSCF's restoration.
+   * one. A ULR that names its MME is too rare to need one. Returns whether that MME was owed a
+   * P-CSCF's restoration.
    */
   private boolean cancel(int row, Applying entry, UlrEntry ulr, int mmeId, Host former) {
     Registrations registrations = state.registrations;

@@ -1,6 +1,5 @@
 package io.kestrel.state.ims;
 
-import io.kestrel.state.part.ImsAccess;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -28,6 +27,7 @@ import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.part.ImsAccess;
 import io.kestrel.state.part.NodeKind;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Blobs;

@@ -1,6 +1,5 @@
 package io.kestrel.state.serving;
 
-import io.kestrel.state.part.ImsAccess;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.part.ImsAccess;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,9 @@ final class IpSmGateways implements NodeRules {
   @Override
   public void onSimEnded(Applying entry, int row) {}
 
-  /** Only a new registration brings it back, and the edit may be undone before the S-CSCF's turn. */
+  /**
+   * Only a new registration brings it back, and the edit may be undone before the S-CSCF's turn.
+   */
   @Override
   public void onSwept(Applying entry, int row) {
     if (entry.since(Level.V10)) {

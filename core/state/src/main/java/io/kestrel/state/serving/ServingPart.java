@@ -1,11 +1,9 @@
 package io.kestrel.state.serving;
 
-import io.kestrel.state.part.ImsAccess;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingRequest;
@@ -14,6 +12,7 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.part.ImsAccess;
 import io.kestrel.state.part.NodeKind;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.ServingTable;
@@ -21,8 +20,6 @@ import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The IP-SM-GWs, AAA servers, AMFs and SMSFs of a partition. */

@@ -8,8 +8,8 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.codec.Level;
 import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Agreement;
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Answer;

@@ -15,11 +15,9 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.TariffFeatures;
-import io.kestrel.testing.FailsOnlyWith;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailedPcscfTest {
   private static final Host MME = new Host("mme", "epc");
