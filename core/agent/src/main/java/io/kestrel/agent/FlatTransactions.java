@@ -104,7 +104,7 @@ final class FlatTransactions implements FlatCalls.Caller {
     if (like.isSampled) {
       general.sample(like.origin, request, arrival);
     }
-    int slot = calls.claim();
+    int slot = calls.claim(ENVELOPE + gist.envelopeBytes(request));
     try {
       fill(slot, like, gist, request, arrival);
     } catch (RuntimeException | StackOverflowError fault) {

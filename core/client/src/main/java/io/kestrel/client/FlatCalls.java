@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import static io.kestrel.client.Slots.startOf;
+
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.LittleEndian;
@@ -55,19 +57,8 @@ public final class FlatCalls {
   private static final int PARTITION = 32;
   private static final int ATTEMPTS = 36;
   private static final int CALLERS = 40;
-  private static final int LINE_BYTES = 64;
-
-  /** An odd number of cache lines, so that the first of each spread over all sets of a cache. */
-  private static final int SLOT_BYTES = 7 * LINE_BYTES;
-
-  /** Most calls use three lines, and the others are never touched. */
-  private static final int USUAL_BYTES = 3 * LINE_BYTES;
-
-  public static final int CALLERS_BYTES = SLOT_BYTES - CALLERS;
-
-  private static final int FETCHED_AT_ONCE = 16;
-  private static final int PAGE_BITS = 6;
-  private static final int PAGE_SLOTS = 1 << PAGE_BITS;
+  /** The most that a caller may ask for. */
+  public static final int CALLERS_BYTES = 7 * Slots.LINE_BYTES - CALLERS;
 
   /** Stands for a request that cannot be written. The dispatcher refuses it. */
   private static final Request OUT_OF_BOUNDS = new Request.FindNumber(-1, false);
@@ -81,17 +72,8 @@ public final class FlatCalls {
   private final CallRing ring;
   private final long callNanos;
   private @Nullable Caller caller;
-  private byte[][] pages = new byte[0][];
+  private final Slots slots = new Slots();
   private @Nullable ShardLink[] shards = new ShardLink[0];
-
-  /** The newest is used first, so that few are ever touched. */
-  private int[] free = new int[0];
-
-  private int freeCount;
-  private int slots;
-
-  /** The free slots from here to the top are in the processor's cache. */
-  private int fetchedFrom;
 
   /** Keeps the compiler from dropping loads whose values nobody needs. */
   @SuppressWarnings("UnusedVariable")
@@ -118,21 +100,21 @@ public final class FlatCalls {
     this.caller = caller;
   }
 
-  /** A slot to fill and then to {@link #start}. Slots are small numbers, from 0. */
-  public int claim() {
-    if (freeCount == 0) {
-      addPage();
+  /**
+   * A slot with so many bytes for the caller, to fill and then to {@link #start}. Slots are small
+   * numbers, from 0.
+   */
+  public int claim(int callersBytes) {
+    int slot = slots.claim(CALLERS + callersBytes);
+    if (slot >= shards.length) {
+      shards = Arrays.copyOf(shards, slots.limit());
     }
-    if (freeCount <= fetchedFrom) {
-      fetchedFrom = Math.max(0, freeCount - FETCHED_AT_ONCE);
-      fetch(free, fetchedFrom, freeCount);
-    }
-    return free[--freeCount];
+    return slot;
   }
 
-  /** The array that has the caller's {@link #CALLERS_BYTES}. */
+  /** The array that has the caller's bytes. */
   public byte[] array(int slot) {
-    return pages[slot >> PAGE_BITS];
+    return slots.array(slot);
   }
 
   /** Where they begin. */
@@ -235,21 +217,9 @@ public final class FlatCalls {
     for (int i = 0; i < count; i++) {
       sum += shards[some[i]] == null ? 0 : 1;
     }
-    fetch(some, 0, count);
-    fetched += sum;
-    caller().expect(some, count);
-  }
-
-  /** The misses of this short loop overlap. */
-  private void fetch(int[] some, int from, int to) {
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      byte[] page = array(some[i]);
-      int at = startOf(some[i]);
-      sum +=
-          page[at] + page[at + LINE_BYTES] + page[at + 2 * LINE_BYTES] + page[at + USUAL_BYTES - 1];
-    }
+    slots.fetch(some, count);
     fetched = sum;
+    caller().expect(some, count);
   }
 
   private @Nullable ShardLink usualShard(int partition, long arrivedNanos) {
@@ -327,28 +297,9 @@ public final class FlatCalls {
     return call;
   }
 
-  /** Frees a slot that has not started. The rest of the turn drives it out of the cache. */
+  /** Frees a slot that has not started. */
   public void giveBack(int slot) {
-    free[freeCount++] = slot;
-    fetchedFrom = freeCount;
-  }
-
-  private void addPage() {
-    int page = slots >> PAGE_BITS;
-    if (page == pages.length) {
-      pages = Arrays.copyOf(pages, Math.max(1, 2 * page));
-      shards = Arrays.copyOf(shards, pages.length * PAGE_SLOTS);
-      free = new int[shards.length];
-    }
-    pages[page] = new byte[PAGE_SLOTS * SLOT_BYTES];
-    slots += PAGE_SLOTS;
-    for (int i = 1; i <= PAGE_SLOTS; i++) {
-      giveBack(slots - i);
-    }
-  }
-
-  private static int startOf(int slot) {
-    return (slot & PAGE_SLOTS - 1) * SLOT_BYTES;
+    slots.giveBack(slot);
   }
 
   private Caller caller() {
