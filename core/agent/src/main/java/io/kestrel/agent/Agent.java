@@ -24,6 +24,7 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
+import io.kestrel.diameter.AnswerRun;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
@@ -367,8 +368,8 @@ public final class Agent implements Core {
     router.onRequest(link, request, arrivedNanos);
   }
 
-  private void onLateRefusal(long connection, MessageWriter answer) {
-    Doorway.sendLate(peers.find(connection), answer);
+  private void onLateRefusal(long connection, MessageWriter answer, AnswerRun run) {
+    Doorway.sendLate(peers.find(connection), answer, run);
   }
 
   private void onTurn(long connection, Message request, Arrival arrival) {

@@ -11,6 +11,7 @@ import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
+import io.kestrel.diameter.AnswerRun;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
@@ -30,6 +31,7 @@ final class Doorway {
 
   private final MessageWriter out = new MessageWriter();
   private final Glance glance = new Glance();
+  private final AnswerRun run = new AnswerRun();
   private final Envelope envelope = new Envelope();
 
   /** That of the request in hand, if it has a precedent. */
@@ -244,8 +246,18 @@ final class Doorway {
         !offersDoic && sendsPhoneAway(request, result, arrival)
             ? admission.lateRefusals().delayNanos(arrival, nowNanos)
             : 0;
-    send(link, nowNanos, delayNanos);
-    int more = ofRun == null ? 0 : refuseAlike(link, request, ofRun, nowNanos, delayNanos);
+    if (ofRun == null) {
+      run.ofOne();
+    } else {
+      takeAlike(request, ofRun, nowNanos);
+    }
+    int more = run.count() - 1;
+    if (delayNanos > 0
+        && admission.lateRefusals().holds(link.id(), out, run, nowNanos + delayNanos)) {
+      link.begin(run.count());
+    } else {
+      link.connection().sendEach(out, run);
+    }
     admission.gate(work).countRefused(more);
     link.metrics()
         .record(request.command(), result, nowNanos + delayNanos - arrival.readNanos(), 1 + more);
@@ -259,37 +271,22 @@ final class Doorway {
         && client.isOverloadedEverywhere();
   }
 
-  private void send(PeerLink link, long nowNanos, long delayNanos) {
-    if (delayNanos > 0 && admission.lateRefusals().holds(link.id(), out, nowNanos + delayNanos)) {
-      link.begin();
-    } else {
-      link.connection().send(out);
-    }
-  }
-
-  /** Sends a refusal that was held, unless its connection has gone or it would be far too late. */
-  static void sendLate(@Nullable PeerLink link, MessageWriter answer) {
+  /** Sends refusals that were held, unless their connection has gone or they would be far late. */
+  static void sendLate(@Nullable PeerLink link, MessageWriter answer, AnswerRun run) {
     if (link != null) {
-      link.end();
+      link.end(run.count());
       if (link.connection().queuedBytes() < Connection.MAX_QUEUED_BYTES / 4) {
-        link.connection().send(answer);
+        link.connection().sendEach(answer, run);
       }
     }
   }
 
-  /**
-   * Gives the refusal that was just sent to the requests that follow, while they are alike. The
-   * heavier an overload is, the longer are such runs. Returns their number.
-   */
-  private int refuseAlike(
-      PeerLink link, Message request, Repeats repeats, long nowNanos, long delayNanos) {
-    int count = 0;
-    for (; glance.atNextAlike(request); count++) {
-      repeats.onRefusal(request.endToEndId(), nowNanos);
-      glance.readdress(out, request);
-      send(link, nowNanos, delayNanos);
+  /** The heavier an overload is, the longer are such runs. */
+  private void takeAlike(Message request, Repeats repeats, long nowNanos) {
+    glance.takeAlike(request, run);
+    for (int i = 1, count = run.count(); i < count; i++) {
+      repeats.onRefusal(run.endToEndId(i), nowNanos);
     }
-    return count;
   }
 
   private void putRefusal(Origin origin, Message request, Envelope echoed, Result result) {

@@ -57,6 +57,7 @@ public final class FlatCalls {
   private static final int PARTITION = 32;
   private static final int ATTEMPTS = 36;
   private static final int CALLERS = 40;
+
   /** The most that a caller may ask for. */
   public static final int CALLERS_BYTES = 7 * Slots.LINE_BYTES - CALLERS;
 

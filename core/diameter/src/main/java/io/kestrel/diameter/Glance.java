@@ -1,6 +1,8 @@
 package io.kestrel.diameter;
 
 import io.kestrel.codec.BigEndian;
+import io.kestrel.codec.LittleEndian;
+import java.util.Arrays;
 
 /**
  * What can be seen of a request by stepping over its AVPs: enough to make it wait, or to refuse it.
@@ -20,6 +22,8 @@ public final class Glance {
 
   private static final int MOST_MARKS = 32;
   private static final int IDS_AT = 12;
+  private static final int MOST_SESSION_BYTES = Long.SIZE * Long.BYTES;
+  private static final int LONGEST_RUN = AnswerRun.roomFor(3);
 
   private byte[] bytes = new byte[0];
 
@@ -79,27 +83,49 @@ public final class Glance {
   }
 
   /**
-   * Moves the view and this glance on to the next message of the same read, if that has the same
-   * header but for its ids, the same AVPs with the same lengths, and the same priority.
+   * Finds the run of this request and those that follow it in the same read, while they have the
+   * same header but for its ids, the same AVPs with the same lengths, and the same priority. The
+   * view moves on to the last of them, and this glance is spent.
    */
-  public boolean atNextAlike(Message request) {
-    if (markCount > MOST_MARKS || !request.hasRoomForAnother()) {
-      return false;
-    }
+  public void takeAlike(Message request, AnswerRun run) {
     int start = request.offset();
-    int length = request.length();
-    long difference = 0;
-    for (int i = 0; i < markCount; i++) {
-      int at = start + marks[i];
-      difference |= BigEndian.getLong(bytes, at) ^ BigEndian.getLong(bytes, at + length);
+    int stride = request.length();
+    int sessionBytes = session == 0 ? 0 : lengthAt(session);
+    int last = (sessionBytes + 3 & ~3) - Long.BYTES;
+    int count =
+        markCount > MOST_MARKS || sessionBytes > MOST_SESSION_BYTES ? 1 : request.timesItFits();
+    count = Math.min(count, LONGEST_RUN);
+    for (int i = 0; i < markCount && count > 1; i++) {
+      count = countSame(start + marks[i], stride, count);
     }
-    if (difference != 0) {
-      return false;
+    if (count == 1) {
+      run.ofOne();
+      return;
     }
-    request.advance();
-    session += session > 0 ? length : 0;
-    subscriber += subscriber > 0 ? length : 0;
-    return true;
+    long differing = 0;
+    for (int at = AVP_HEADER_BYTES; at < sessionBytes; at += Long.BYTES) {
+      boolean differs = countSame(session + Math.min(at, last), stride, count) < count;
+      differing |= differs ? 1L << at / Long.BYTES : 0;
+    }
+    run.begin(Math.min(count, AnswerRun.roomFor(1 + Long.bitCount(differing))));
+    run.add(IDS_AT, bytes, start + IDS_AT, stride, -1);
+    for (; differing != 0; differing &= differing - 1) {
+      int at = Math.min(Long.numberOfTrailingZeros(differing) * Long.BYTES, last);
+      // RFC 6733 section 4: our padding is zero, whatever the sender's was.
+      long mask = at == last ? -1L >>> Byte.SIZE * (-sessionBytes & 3) : -1;
+      run.add(Message.HEADER_BYTES + at, bytes, session + at, stride, mask);
+    }
+    request.advance(run.count() - 1);
+  }
+
+  /** For how many requests in a row the 8 bytes at this place are those of the first. */
+  private int countSame(int first, int stride, int most) {
+    long word = LittleEndian.getLong(bytes, first);
+    int count = 1;
+    while (count < most && LittleEndian.getLong(bytes, first + count * stride) == word) {
+      count++;
+    }
+    return count;
   }
 
   private void mark(int at) {
@@ -159,24 +185,12 @@ public final class Glance {
         request.hopByHopId(),
         request.endToEndId());
     if (session > 0) {
-      out.append(bytes, session, lengthAt(session) + 3 & ~3);
-    }
-    readdress(out.putEncoded(ending).end(), request);
-  }
-
-  /** Turns the answer to a request that was alike into this one's. */
-  public void readdress(MessageWriter answer, Message request) {
-    byte[] out = answer.array();
-    BigEndian.putLong(out, IDS_AT, BigEndian.getLong(bytes, request.offset() + IDS_AT));
-    if (session > 0) {
       int length = lengthAt(session);
-      int last = length - 1 & ~3;
-      System.arraycopy(bytes, session, out, Message.HEADER_BYTES, last);
-      // RFC 6733 section 4: our padding is zero, whatever the sender's was.
-      int mask = -1 << Byte.SIZE * (-length & 3);
-      BigEndian.putInt(
-          out, Message.HEADER_BYTES + last, BigEndian.getInt(bytes, session + last) & mask);
+      int padded = length + 3 & ~3;
+      out.append(bytes, session, padded);
+      Arrays.fill(out.array(), out.length() - padded + length, out.length(), (byte) 0);
     }
+    out.putEncoded(ending).end();
   }
 
   private int lengthAt(int avp) {

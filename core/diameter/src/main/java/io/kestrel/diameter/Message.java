@@ -43,7 +43,7 @@ public final class Message {
 
   /**
    * The same for one that more of its stream follows. Its receiver may take further messages by
-   * {@link Glance#atNextAlike}, so the stream goes on wherever this view then ends.
+   * {@link Glance#takeAlike}, so the stream goes on wherever this view then ends.
    */
   public Message wrap(byte[] bytes, int offset, int readEnd) {
     this.readEnd = readEnd;
@@ -137,9 +137,14 @@ public final class Message {
     return readEnd - offset >= 2 * length();
   }
 
-  /** Views the next message, which has the same command. */
-  void advance() {
-    offset += length();
+  /** How many messages of its length have been read, from its start on. */
+  int timesItFits() {
+    return Math.max(1, (readEnd - offset) / length());
+  }
+
+  /** Views a later message. All up to that one have the same length and command. */
+  void advance(int messages) {
+    offset += messages * length();
   }
 
   int flags() {

@@ -1,5 +1,6 @@
 package io.kestrel.agent.overload;
 
+import io.kestrel.diameter.AnswerRun;
 import io.kestrel.diameter.MessageWriter;
 
 /**
@@ -9,8 +10,8 @@ import io.kestrel.diameter.MessageWriter;
 public final class LateRefusals {
   /** Takes the refusals that are due. */
   public interface Sink {
-    /** The answer is valid during this call alone. */
-    void send(long connection, MessageWriter answer);
+    /** The answer and its run are valid during this call alone. */
+    void send(long connection, MessageWriter answer, AnswerRun run);
   }
 
   /** A short overload holds nothing back. */
@@ -36,10 +37,17 @@ public final class LateRefusals {
 
   private static final int CONNECTION = 0;
   private static final int DUE = 1;
+  private static final int COUNT = 2;
+  private static final long[] NO_TAGS = {};
 
   private final Blocks memory = new Blocks();
-  private final MessageQueue queue = new MessageQueue(2);
-  private final long[] tags = new long[2];
+  private final MessageQueue queue = new MessageQueue(3);
+
+  /** For each answer in the queue that stands for several. */
+  private final MessageQueue runs = new MessageQueue(0);
+
+  private final long[] tags = new long[3];
+  private final AnswerRun due = new AnswerRun();
   private final MessageWriter out = new MessageWriter();
   private final Sink sink;
   private long mostBytes;
@@ -71,14 +79,18 @@ public final class LateRefusals {
     return nowNanos - arrival.arrivedNanos + delayNanos > LONGEST_NANOS ? 0 : delayNanos;
   }
 
-  /** Returns false if there is no room for it. */
-  public boolean holds(long connection, MessageWriter answer, long dueNanos) {
+  /** Returns false if there is no room for them. */
+  public boolean holds(long connection, MessageWriter answer, AnswerRun run, long dueNanos) {
     if (memory.usedBytes() > mostBytes) {
       return false;
     }
     tags[CONNECTION] = connection;
     tags[DUE] = dueNanos;
+    tags[COUNT] = run.count();
     queue.add(tags, answer.array(), 0, answer.length(), memory);
+    if (run.count() > 1) {
+      runs.addWhole(NO_TAGS, run.array(), run.length(), memory);
+    }
     return true;
   }
 
@@ -86,11 +98,17 @@ public final class LateRefusals {
   void endTurn(long nowNanos) {
     for (int left = MOST_IN_A_TURN;
         left > 0 && queue.size() > 0 && nowNanos - queue.tag(DUE) >= 0;
-        left--) {
+        left -= due.count()) {
       long connection = queue.tag(CONNECTION);
       out.copy(queue.bytes(), 0, queue.length());
+      if (queue.tag(COUNT) == 1) {
+        due.ofOne();
+      } else {
+        due.copy(runs.bytes(), runs.length());
+        runs.remove(memory);
+      }
       queue.remove(memory);
-      sink.send(connection, out);
+      sink.send(connection, out, due);
     }
   }
 }

@@ -21,6 +21,7 @@ final class MessageQueue {
   private static final int USUAL_BYTES = 2048;
 
   private static final int PATCH_BYTES = Short.BYTES + Long.BYTES;
+  private static final int USUAL_PLACES = Long.BYTES;
   private static final byte[] NONE = {};
 
   private final ArrayDeque<ByteBuffer> blocks = new ArrayDeque<>(1);
@@ -30,6 +31,9 @@ final class MessageQueue {
   private byte[] oldest = NONE;
   private int newestLength;
   private int oldestLength;
+
+  /** The last places at which a difference was found, in fours of bytes and a byte each. */
+  private long usualPlaces;
 
   /** Where the one after the oldest begins, in the first block. */
   private int head;
@@ -69,7 +73,7 @@ final class MessageQueue {
         1
             + tags.length * Long.BYTES
             + Integer.BYTES
-            + (whole ? length : Math.ceilDiv(length, Long.BYTES) * PATCH_BYTES);
+            + (whole ? length : (Math.ceilDiv(length, Long.BYTES) + USUAL_PLACES) * PATCH_BYTES);
     if (size == 0 || blocks.getLast().remaining() < most) {
       blocks.add(memory.take(most));
       usedBytes += blocks.getLast().capacity();
@@ -83,6 +87,12 @@ final class MessageQueue {
     if (size++ == 0) {
       readOldest();
     }
+  }
+
+  /** For bytes that have nothing in common with the last. */
+  void addWhole(long[] tags, byte[] bytes, int length, Blocks memory) {
+    newestLength = 0;
+    add(tags, bytes, 0, length, memory);
   }
 
   void remove(Blocks memory) {
@@ -114,6 +124,7 @@ final class MessageQueue {
   }
 
   private int putWhole(ByteBuffer block, int at, byte[] bytes, int offset, int length) {
+    usualPlaces = 0;
     newestLength = length > USUAL_BYTES ? 0 : length;
     newest = newest.length < newestLength ? new byte[newestLength] : newest;
     System.arraycopy(bytes, offset, newest, 0, newestLength);
@@ -121,21 +132,32 @@ final class MessageQueue {
     return at + Integer.BYTES + length;
   }
 
+  /** With the usual places done first, one comparison mostly shows that nothing else differs. */
   private int putPatches(ByteBuffer block, int start, byte[] bytes, int offset, int length) {
     int at = start + Integer.BYTES;
-    int count = 0;
-    for (int from = 0; ; count++, at += PATCH_BYTES) {
+    for (long places = usualPlaces; places != 0; places >>>= Byte.SIZE) {
+      at = putPatch(block, at, bytes, offset, ((int) places & 0xff) * Integer.BYTES);
+    }
+    for (int from = 0; ; ) {
       int same = Arrays.mismatch(bytes, offset + from, offset + length, newest, from, length);
       if (same < 0) {
-        block.putInt(start, count);
+        block.putInt(start, (at - start - Integer.BYTES) / PATCH_BYTES);
         return at;
       }
-      int place = Math.min(from + same, length - Long.BYTES);
-      long patch = BigEndian.getLong(bytes, offset + place);
-      BigEndian.putLong(newest, place, patch);
-      block.putShort(at, (short) place).putLong(at + Short.BYTES, patch);
+      int place = Math.min(from + same & -Integer.BYTES, length - Long.BYTES);
+      at = putPatch(block, at, bytes, offset, place);
+      usualPlaces = usualPlaces << Byte.SIZE | Math.min(place / Integer.BYTES, 0xff);
       from = place + Long.BYTES;
     }
+  }
+
+  /** Returns where the next goes, which is over this one if it changes nothing. */
+  private int putPatch(ByteBuffer block, int at, byte[] bytes, int offset, int place) {
+    long patch = BigEndian.getLong(bytes, offset + place);
+    long change = patch ^ BigEndian.getLong(newest, place);
+    BigEndian.putLong(newest, place, patch);
+    block.putShort(at, (short) place).putLong(at + Short.BYTES, patch);
+    return at + (PATCH_BYTES & (int) ((change | -change) >> Long.SIZE - 1));
   }
 
   private void readOldest() {

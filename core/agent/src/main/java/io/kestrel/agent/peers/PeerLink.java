@@ -330,8 +330,16 @@ public final class PeerLink implements Peer.Handler {
     inFlight++;
   }
 
+  public void begin(int requests) {
+    inFlight += requests;
+  }
+
   public void end() {
     inFlight--;
+  }
+
+  public void end(int requests) {
+    inFlight -= requests;
   }
 
   public Connection connection() {

@@ -2,9 +2,13 @@ package io.kestrel.agent.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.diameter.AnswerRun;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Glance;
+import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -24,7 +28,8 @@ class LateRefusalsTest {
   private final List<String> sent = new ArrayList<>();
   private final MessageWriter out = new MessageWriter();
   private final LateRefusals late =
-      new LateRefusals((connection, answer) -> sent.add(text(connection, answer)));
+      new LateRefusals((connection, answer, run) -> sent.addAll(texts(connection, answer, run)));
+  private final AnswerRun one = new AnswerRun();
 
   @Test
   void eachComesOutAsItWentInOnceItIsDue() {
@@ -44,8 +49,9 @@ class LateRefusalsTest {
           session[random.nextInt(session.length)]++;
         }
         long connection = random.nextInt(2);
-        assertThat(late.holds(connection, message(random.nextInt(2), session), now + 10)).isTrue();
-        expected.add(text(connection, out));
+        assertThat(late.holds(connection, message(random.nextInt(2), session), one, now + 10))
+            .isTrue();
+        expected.addAll(texts(connection, out, one));
       }
       dueByTime.add(expected.size());
       late.endTurn(now);
@@ -55,10 +61,35 @@ class LateRefusalsTest {
   }
 
   @Test
+  void aRunComesOutWhole() {
+    late.limit(Long.MAX_VALUE);
+    var random = new SplittableRandom(1);
+    var glance = new Glance();
+    var run = new AnswerRun();
+    List<String> expected = new ArrayList<>();
+    for (int now = 0; now < 1000; now++) {
+      var read = new ByteArrayOutputStream();
+      byte[] session = new byte[30];
+      for (int left = random.nextBoolean() ? 1 : 1 + random.nextInt(50); left > 0; left--) {
+        session[session.length - 1 - random.nextInt(10)]++;
+        read.writeBytes(message(random.nextInt(), session).toBytes());
+        expected.addAll(texts(now, out, one));
+      }
+      Message first = new Message().wrap(read.toByteArray(), 0, read.size());
+      glance.at(first);
+      glance.takeAlike(first, run);
+      assertThat(late.holds(now, out, run, now + 100)).isTrue();
+      late.endTurn(now);
+    }
+    late.endTurn(SECOND);
+    assertThat(sent).isEqualTo(expected);
+  }
+
+  @Test
   void likeOnesTakeAFewBytesEachUntilTheMemoryIsFull() {
     late.limit(20 << 20);
     int held = 0;
-    while (late.holds(1, message(held, new byte[100]), 0)) {
+    while (late.holds(1, message(held, new byte[100]), one, 0)) {
       held++;
     }
     assertThat(held).isBetween(1_000_000, 1_500_000);
@@ -71,7 +102,7 @@ class LateRefusalsTest {
     var random = new SplittableRandom(seed);
     Map<Long, Long> arrivedNanos = new HashMap<>();
     List<Long> due = new ArrayList<>();
-    var holder = new LateRefusals((connection, _) -> due.add(connection));
+    var holder = new LateRefusals((connection, _, _) -> due.add(connection));
     holder.limit(Long.MAX_VALUE);
     long longestNanos = 0;
     long nowNanos = random.nextLong();
@@ -84,15 +115,16 @@ class LateRefusalsTest {
           var arrival = new Arrival().of(sinceNanos, sinceNanos, sinceNanos, false);
           long delayNanos = holder.delayNanos(arrival, nowNanos);
           if (delayNanos > 0) {
-            assertThat(holder.holds(nowNanos, message(turn, new byte[8]), nowNanos + delayNanos))
+            assertThat(
+                    holder.holds(nowNanos, message(turn, new byte[8]), one, nowNanos + delayNanos))
                 .isTrue();
             arrivedNanos.put(nowNanos, sinceNanos);
           }
         }
         holder.endTurn(nowNanos);
-        for (long one : due) {
-          assertThat(arrivedNanos).as("each leaves once").containsKey(one);
-          longestNanos = Math.max(longestNanos, nowNanos - arrivedNanos.remove(one));
+        for (long each : due) {
+          assertThat(arrivedNanos).as("each leaves once").containsKey(each);
+          longestNanos = Math.max(longestNanos, nowNanos - arrivedNanos.remove(each));
         }
         due.clear();
       }
@@ -107,7 +139,12 @@ class LateRefusalsTest {
     return out.end();
   }
 
-  private static String text(long connection, MessageWriter answer) {
-    return connection + " " + HexFormat.of().formatHex(answer.toBytes());
+  private static List<String> texts(long connection, MessageWriter answer, AnswerRun run) {
+    List<String> texts = new ArrayList<>();
+    for (int i = 0; i < run.count(); i++) {
+      run.address(i, answer.array(), 0);
+      texts.add(connection + " " + HexFormat.of().formatHex(answer.toBytes()));
+    }
+    return texts;
   }
 }

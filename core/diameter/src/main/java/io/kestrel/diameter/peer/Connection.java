@@ -1,5 +1,6 @@
 package io.kestrel.diameter.peer;
 
+import io.kestrel.diameter.AnswerRun;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import java.util.List;
@@ -56,8 +57,16 @@ public interface Connection {
   /** Copies a whole message, to be written within a few turns. Does nothing once closed. */
   void send(MessageWriter message);
 
+  /** Sends each answer of a run. It may turn the one that it is given into any other. */
+  default void sendEach(MessageWriter answer, AnswerRun run) {
+    for (int i = 0, count = run.count(); i < count; i++) {
+      run.address(i, answer.array(), 0);
+      send(answer);
+    }
+  }
+
   /**
-   * The same, unless the deadline passes first, as when the process is paused. Then the
+   * As {@link #send}, unless the deadline passes first, as when the process is paused. Then the
    * connection's one {@code ifLate} gets the message, in a later turn.
    */
   default void sendBy(MessageWriter message, long deadlineNanos, Consumer<Message> ifLate) {
