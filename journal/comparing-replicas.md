@@ -32,7 +32,7 @@ On real processes, a lab of 0.8.1 went through four faults and an upgrade, and a
 | Question | Chosen | Why |
 |---|---|---|
 | Does the odd one go on serving? | Only if no other site does | Two witnesses say that it is wrong. A false verdict costs a round trip. It must not own either, or it would send its state to a site that recovers, and outvote the right one. |
-| Is it rebuilt unasked? | No | Two sites with one new release can be wrong together, and the rebuild destroys the evidence. |
+| Is it rebuilt unasked? | Only [beside a dead site](bugs/odd-site-spreads-its-state.md#beside-a-suspended-site) | Two sites with one new release can be wrong together, and the rebuild destroys the evidence. |
 | Two sites that differ | An alarm, and nothing more | Either may be wrong. |
 | Drop the replica and recover it, or replace its state? | Replace | A dropped replica is a lost disk: what it had acknowledged is on one disk for a while, and its lane is gone. |
 

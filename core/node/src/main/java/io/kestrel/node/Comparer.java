@@ -43,6 +43,12 @@ final class Comparer {
   /** Whether the log has passed those since it was found odd. A restart would forget them. */
   private boolean isCovered;
 
+  /** How many commands to pass those are under way. Beside a dead site they need this disk. */
+  private int raising;
+
+  /** Whether it has had its turn to be rebuilt unasked since it was found odd. */
+  private boolean hasHadATurn;
+
   /** Whether it has halted, and can go on only with the owner's state. */
   private boolean isStuck;
 
@@ -95,9 +101,12 @@ final class Comparer {
     Digest digest = comparisons.digest();
     isCovered &= isOdd;
     boolean isFresh = digest != null && likeness.reportedSites() == Likeness.ALL_SITES;
-    onlyLooks = isOdd && isFresh && !isCovered && !comparisons.isRebuildOrdered();
+    boolean mends = mendsUnasked(comparisons);
+    onlyLooks = isOdd && isFresh && !isCovered && !comparisons.isRebuildOrdered() && !mends;
     partition.replica.setWantsState(
-        isOdd && (onlyLooks || comparisons.isRebuildOrdered()) && othersServe());
+        mends
+            ? raising == 0
+            : isOdd && (onlyLooks || comparisons.isRebuildOrdered()) && othersServe());
     keepState(isOdd && (partition.replica.waivedSites() | partition.replica.suspendedSites()) == 0);
 
     if (digest != null && (likeness.reportedSites() & 1 << context.site()) == 0) {
@@ -111,6 +120,31 @@ final class Comparer {
       shard.digests.onBegun();
       beginning.submit(new Command.Call(context.site(), new Maintenance.Compare(partition.id())));
     }
+  }
+
+  /**
+   * Without the third site the owner has the last sound copy, and the loss of its disk would leave
+   * only this state. No entry is stored meanwhile, so the suspension waits for the rebuild. Before
+   * level 10, two sites with another release may be wrong together.
+   */
+  private boolean mendsUnasked(Comparisons comparisons) {
+    hasHadATurn &= isOdd;
+    int owner = partition.replica.owner();
+    if (!isOdd
+        || owner == Replica.NO_OWNER
+        || !partition.replica.isAloneWithItsOwner()
+        || !context.level().atLeast(Level.V10)
+        || !shard.neighbours.servesAt(owner, partition.id())) {
+      return false;
+    }
+    // A restart or a new state may have mended it since an earlier comparison.
+    int both = 1 << owner | 1 << context.site();
+    if (!hasHadATurn
+        && comparisons.digest() != null
+        && (comparisons.likeness().reportedSites() & both) == both) {
+      hasHadATurn = shard.digests.beginMending(partition.id());
+    }
+    return shard.digests.isMending(partition.id());
   }
 
   private boolean complete(Digest digest) {
@@ -173,7 +207,8 @@ final class Comparer {
     }
     List<Command> missing =
         SpentSeqs.missingFrom(next, own, context.site(), partition.replica.waiver());
-    missing.forEach(command -> log.submit(command, context.nowNanos(), _ -> {}));
+    raising += missing.size();
+    missing.forEach(command -> log.submit(command, context.nowNanos(), _ -> raising--));
     isCovered = missing.isEmpty();
     isBeingReplaced = isCovered && !onlyLooks;
     return isBeingReplaced;
@@ -183,6 +218,7 @@ final class Comparer {
   void beforeInstalling() {
     isStuck = false;
     partition.replica.setWantsState(false);
+    shard.digests.endMending(partition.id());
     if (isBeingReplaced || partition.halt.hasAnotherHistory()) {
       isBeingReplaced = false;
       partition.lane.forgetCounters(log.state().epochs);

@@ -14,11 +14,18 @@ final class Digests {
   /** About 2 MB, or a quarter of a millisecond. */
   private static final int STEPS_A_TICK = 32;
 
+  /** A partition takes no change while it is mended, so a copy that is too slow is given up. */
+  private static final long MENDING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int NO_PARTITION = -1;
+
   private final Services shard;
   private long periodNanos = PERIOD_NANOS;
   private int stepsLeft;
   private boolean hasBegun;
   private long begunNanos;
+  private int mended = NO_PARTITION;
+  private long mendedNanos;
 
   Digests(Services shard) {
     this.shard = shard;
@@ -47,6 +54,24 @@ final class Digests {
   void onBegun() {
     hasBegun = true;
     begunNanos = shard.context.nowNanos();
+  }
+
+  /** Gives one odd replica at a time its turn to be rebuilt unasked. Returns false to the rest. */
+  boolean beginMending(int partition) {
+    if (mended != NO_PARTITION && isMending(mended)) {
+      return false;
+    }
+    mended = partition;
+    mendedNanos = shard.context.nowNanos();
+    return true;
+  }
+
+  boolean isMending(int partition) {
+    return mended == partition && shard.context.nanosSince(mendedNanos) < MENDING_NANOS;
+  }
+
+  void endMending(int partition) {
+    mended = mended == partition ? NO_PARTITION : mended;
   }
 
   /** Works on it with what is left of this tick, and returns whether it is complete. */

@@ -156,10 +156,10 @@ final class Follower implements Standing {
   /** It begins only with a log that is all the owner's, whose end the owner is sure to reach. */
   void setWantsState(boolean wanted) {
     boolean wants = wanted && (wantsState || verifiedIndex == hardState.log.lastIndex());
-    if (wants != wantsState) {
-      wantsState = wants;
-      acceptedIndex = wants ? acceptedIndex : 0; // The next acknowledgement ends the transfer.
+    if (wantsState && !wants) {
+      accept(); // That ends the transfer.
     }
+    wantsState = wants;
   }
 
   void onHistory(Message.History history) {

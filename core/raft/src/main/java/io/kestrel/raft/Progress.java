@@ -87,7 +87,8 @@ final class Progress {
             && !catchUp.isUnderWay()
             && (applier.appliedIndex() - neededIndex > pace.retainedEntries()
                 || hardState.log.oversizeBytes() > pace.retainedOversizeBytes());
-    return awayTooLong || placeIndex() < hardState.log.baseIndex() ? Long.MAX_VALUE : placeIndex();
+    boolean getsState = placeIndex() < hardState.log.baseIndex() && !applier.embargo.keepsState();
+    return awayTooLong || getsState ? Long.MAX_VALUE : placeIndex();
   }
 
   /** {@code wantedIndex} was its {@link #trimIndex} before. */
@@ -240,8 +241,13 @@ final class Progress {
     }
     if (env.nowNanos() - sentNanos >= pace.heartbeatNanos()) {
       peers.usual.append.entries.clear();
-      append(needsState ? hardState.durableIndex() : sentIndex);
+      append(needsState ? indexToOffer() : sentIndex);
     }
+  }
+
+  /** A rejection shows only what the follower knows to be committed. Its log may reach ours. */
+  private long indexToOffer() {
+    return applier.embargo.keepsState() ? hardState.log.baseIndex() : hardState.durableIndex();
   }
 
   void close() {

@@ -460,6 +460,15 @@ public final class Replica<R> {
     return site == HardState.NOBODY ? 0 : 1 << site;
   }
 
+  /** Whether it follows an owner, and the third site is suspended or is about to be. */
+  public boolean isAloneWithItsOwner() {
+    if (!(standings.current() instanceof Follower follower)) {
+      return false;
+    }
+    int third = peers.third(follower.ownerSite);
+    return hardState.excusedSite() == third || silence.warrantsSuspension(third);
+  }
+
   /** A bit for each site that was waived, and has not come back. */
   public int waivedSites() {
     return peers.sites.stream().filter(hardState::isWaived).mapToInt(site -> 1 << site).sum();
