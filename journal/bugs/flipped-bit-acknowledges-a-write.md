@@ -10,8 +10,32 @@
 | Acknowledge only when a second site reports the same outcome | It covers every field, but needs a new message, and a round trip for each write. |
 | **The proposing replica compares, and the entry carries its verdict** | Chosen. It changes no format, and works beside 0.9.0. |
 
-**Cost.** A write through a replica that is behind the one that was read is refused and tried again. A PATCH writes back the fields that it has read, though never the keys, so it can now spread one that is damaged.
+**Cost.** A write through a replica that is behind the one that was read is refused and tried again.
 
-**What is left.** A flipped bit in the version itself still lets that site alone accept a write, until a comparison finds it within a minute or two.
+**Test.** `DifferingReplicasTest.aWriteOnADamagedCopyTakesEffectAtAllSitesOrNone`.
 
-**Test.** `DifferingReplicasTest.aWriteOnADamagedCopyTakesEffectAtAllSitesOrNone`. Beside it, `norDoesOneThroughTheDamagedSite` shows the PATCH and `soDoesOneThatTheDamagedSiteAcknowledges` the version. Both are expected to fail.
+## The fields that a PATCH does not name, and the version
+
+That fix had two holes, which its developer, a model, found by reading. A PATCH wrote back all that it had read but the keys, so it now spread a damaged field. And each replica still compared the version, so one that had flipped let its site alone accept a write.
+
+| Option | Verdict |
+|---|---|
+| Ask a second site before each write | It covers both, for a further round trip in each write. |
+| A checksum in each row | It costs memory and time at each start, and misses an entry that was applied wrongly. |
+| Leave out each field that equals the copy that was read | A bar would be lost if the damage is that very bar. |
+| **The entry says which fields the request did not name** | Chosen. Each replica keeps its own (`KeptFields`). |
+| **The entry says after which write its version was current** | Chosen. A replica whose version differs takes the write if that is still the last (`WriteDate.asOf`). |
+
+Neither changes an outcome while the replicas are alike, and both need level 10. A takeover of a number raises a version without a write, so a partition also remembers the last entry that did that.
+
+**Cost.** About 20 bytes in the entry of a PATCH, and no round trip.
+
+**Tests.** `norDoesOneThroughTheDamagedSite`, `soDoesOneThatTheDamagedSiteAcknowledges`, `WritesTest.eachReplicaKeepsItsOwnValue…`, and the planted bugs `patch-writes-all-back`, `version-alone-decides` and `takeover-leaves-no-index`.
+
+## What is left
+
+Until the comparison, the site answers from its damaged copy. A caller that reads a record there and puts it back copies the damage, and so does a SIM swap, which moves the service that one site has read.
+
+**A restart forgets a damaged offset.** The usual AIR writes nothing and tells nobody. So the disk and the two other sites are the same whether or not the offset flipped and a vector was issued, and nothing that runs after the AIR can be sure to precede the crash.
+A jump at each restart cannot pass it either, since a high bit is beyond any jump that a card accepts. The only fix is a check in each AIR, of the offset and of the lane's counter, which is the job of ECC memory. We did not build it.
+`aRestartBeforeTheComparisonRepeatsNoSqnOfAWrongOffset` is expected to fail.

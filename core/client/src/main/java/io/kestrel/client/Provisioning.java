@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.KeptFields;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -87,6 +88,14 @@ public final class Provisioning {
     new Put(subscriber, condition, done).begin();
   }
 
+  /** A {@link #put} on the record as it was read, which has given it the fields that it keeps. */
+  public void putOver(
+      @Nullable SubscriberState read, Subscriber wanted, KeptFields kept, Consumer<Answer> done) {
+    var put = new Put(wanted, asRead(read), done);
+    put.kept = read == null ? KeptFields.NONE : kept.alikeIn(wanted, read.subscriber());
+    put.begin();
+  }
+
   /** A {@link #put} on {@link #ABSENT} that saves a round trip if the IMSI was never seen. */
   public void putLikelyNew(Subscriber subscriber, Consumer<Answer> done) {
     new Put(subscriber, ABSENT, done).writeOn(0);
@@ -146,7 +155,7 @@ public final class Provisioning {
                       || (isInASwap(kept.subscriber()) && kept.subscriber().successor() == imsi)) {
                     done.accept(Refusal.SWAPPED.answer());
                   } else {
-                    put(read.subscriber().withoutNumber(), asRead(read), done);
+                    putOver(read, read.subscriber().withoutNumber(), KeptFields.ALL, done);
                   }
                 }));
   }
@@ -341,6 +350,7 @@ public final class Provisioning {
 
   private class Put extends Write {
     private final Subscriber subscriber;
+    private KeptFields kept = KeptFields.NONE;
     private long claimedNanos;
 
     Put(Subscriber subscriber, Condition condition, Consumer<Answer> done) {
@@ -374,7 +384,9 @@ public final class Provisioning {
     }
 
     void onClaimed(int version) {
-      var put = new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()));
+      var put =
+          new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()))
+              .keeping(kept);
       Consumer<Answer> next =
           claimed -> {
             if (claimed instanceof Answer.Done) {

@@ -51,7 +51,8 @@ final class Evidence {
                       put.expectedVersion(),
                       put.routedAway(),
                       put.date(),
-                      put.otherVersion()));
+                      put.otherVersion(),
+                      put.kept()));
       default -> {}
     }
     text.append("\nentry: ").append(command);

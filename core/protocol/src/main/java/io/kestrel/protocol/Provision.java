@@ -132,10 +132,21 @@ public sealed interface Provision extends Request {
       int expectedVersion,
       boolean routedAway,
       WriteDate date,
-      int otherVersion)
+      int otherVersion,
+      KeptFields kept)
       implements Dated {
-    /** The date has the lower fields. */
+    // The date has the lower fields.
     private static final int OTHER_VERSION = 6;
+    private static final int KEPT = 7;
+
+    public Put(
+        Subscriber subscriber,
+        int expectedVersion,
+        boolean routedAway,
+        WriteDate date,
+        int otherVersion) {
+      this(subscriber, expectedVersion, routedAway, date, otherVersion, KeptFields.NONE);
+    }
 
     public Put(Subscriber subscriber, int expectedVersion, boolean routedAway, WriteDate date) {
       this(subscriber, expectedVersion, routedAway, date, 0);
@@ -151,7 +162,11 @@ public sealed interface Provision extends Request {
 
     @Override
     public Put dated(WriteDate next) {
-      return new Put(subscriber, expectedVersion, routedAway, next, otherVersion);
+      return new Put(subscriber, expectedVersion, routedAway, next, otherVersion, kept);
+    }
+
+    public Put keeping(KeptFields fields) {
+      return new Put(subscriber, expectedVersion, routedAway, date, otherVersion, fields);
     }
 
     @Override
@@ -175,7 +190,8 @@ public sealed interface Provision extends Request {
           in.getInt(),
           in.getBoolean(),
           WriteDate.getAdded(in),
-          (int) in.getAdded(OTHER_VERSION, 0));
+          (int) in.getAdded(OTHER_VERSION, 0),
+          in.getAdded(KEPT, KeptFields::decode, KeptFields.NONE));
     }
 
     @Override
@@ -183,6 +199,9 @@ public sealed interface Provision extends Request {
       operation().begin(out).put(subscriber).putInt(expectedVersion).putBoolean(routedAway);
       date.putAdded(out);
       out.putAdded(OTHER_VERSION, otherVersion, 0);
+      if (!kept.equals(KeptFields.NONE)) {
+        out.putAdded(KEPT, Encoder.bytesOf(kept));
+      }
     }
   }
 

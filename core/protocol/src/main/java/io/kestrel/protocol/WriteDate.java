@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writer the number that the rows of one bulk load share, or {@link #NOBODY}
  * @param basis the {@link Subscriber#fingerprint} of the record that was read, {@link #NO_RECORD}
- *     or {@link #UNREAD}. History that is lost takes versions back, so one can name two records.
+ *     or {@link #UNREAD}. History that is lost takes versions back, so one can name two records. In
+ *     an entry it is the verdict of the replica that has proposed it.
  */
 public record WriteDate(long index, int writer, long basis, Turn turn) {
   // No fingerprint is one of these, since its highest bit is set.
   public static final long UNREAD = 0;
   public static final long NO_RECORD = 1;
   private static final long OUTDATED = 2;
+
+  /** From here on, a basis is this plus the index of {@link #asOf}. */
+  private static final long AS_OF = 3;
 
   public static final int NOBODY = 0;
   public static final int WRITER_BITS = 20;
@@ -60,12 +64,25 @@ public record WriteDate(long index, int writer, long basis, Turn turn) {
   }
 
   public boolean mayReplace(Supplier<@Nullable Subscriber> stored) {
-    return basis == UNREAD || basis == basisOf(stored.get());
+    return basis == UNREAD || basis >= AS_OF || basis == basisOf(stored.get());
   }
 
   /** The same with one replica's verdict for its basis, so that all others come to that too. */
   public WriteDate judgedBy(Supplier<@Nullable Subscriber> stored) {
     return new WriteDate(index, writer, mayReplace(stored) ? UNREAD : OUTDATED, turn);
+  }
+
+  /**
+   * Adds to a verdict that the write's version was current while this entry was the last that can
+   * have raised it. That holds at a replica whose own version differs, since one of the two is
+   * damaged. It needs level 10.
+   */
+  public WriteDate asOf(long versionIndex) {
+    return basis == UNREAD ? new WriteDate(index, writer, AS_OF + versionIndex, turn) : this;
+  }
+
+  public boolean isAsOf(long versionIndex) {
+    return basis == AS_OF + versionIndex;
   }
 
   private static long basisOf(@Nullable Subscriber record) {

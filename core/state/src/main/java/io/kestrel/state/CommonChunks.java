@@ -51,6 +51,9 @@ final class CommonChunks {
   private static final int RELEASES = 221;
   private static final int COMPARISONS = 215;
 
+  // From level 10 on.
+  private static final int VOID_INDEX = 222;
+
   private CommonChunks() {}
 
   static void save(PartitionState state, Chunks chunks) {
@@ -84,6 +87,9 @@ final class CommonChunks {
     }
     if (state.tokens.version() != 0) {
       chunks.add(TOKENS, state.tokens);
+    }
+    if (state.subscribers.voidIndex != 0) {
+      chunks.add(VOID_INDEX, out -> out.putLong(state.subscribers.voidIndex));
     }
     state.quarantine.save(QUARANTINE, RELEASES, chunks);
     if (state.comparisons.likeness().index() != 0) {
@@ -140,6 +146,7 @@ final class CommonChunks {
       }
       case DOUBT -> state.numbers.beginDoubt(in.getLong());
       case TOKENS -> state.tokens = TokenList.decode(in);
+      case VOID_INDEX -> state.subscribers.voidIndex = in.getLong();
       case COMPARISONS -> state.comparisons.load(in);
       case SIZES -> {
         state.subscribers.index.reserve(in.getInt());

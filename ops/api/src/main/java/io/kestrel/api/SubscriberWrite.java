@@ -7,6 +7,7 @@ import io.kestrel.aka.Milenage;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.KeptFields;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.SimStatus;
@@ -198,6 +199,19 @@ public record SubscriberWrite(
         staticAddresses == null ? stored.staticAddresses() : addresses(staticAddresses),
         ownOver(stored.attributes()),
         ims == null ? null : ims.toData());
+  }
+
+  /** The fields that {@link #over} takes from the stored record. */
+  public KeptFields absentFields() {
+    return new KeptFields(
+        msisdn == null,
+        amf == null,
+        profile == null,
+        barred == null,
+        staticAddresses == null,
+        KeptFields.ALL.attributes().stream()
+            .filter(one -> attributes.get(one.field) == null || attributes.get(one.field).isNull())
+            .toList());
   }
 
   /** With the default for what is absent. */

@@ -72,6 +72,25 @@ class WritesTest {
     agent.close();
   }
 
+  /** The bar is named, though the copy that was read has it already. */
+  @ParameterizedTest
+  @CsvSource({
+    "PATCH, " + ALICE + ", true",
+    "POST, " + BULK + "?existing=merge, true",
+    "PUT, " + ALICE + ", false"
+  })
+  void eachReplicaKeepsItsOwnValueOfWhatAWriteDoesNotName(
+      String method, String path, boolean keeps) {
+    node.store(alice("default", true));
+    assertThat(status(method, path, row(IMSI, "'barred': true"))).isEqualTo(200);
+    var put =
+        (Provision.Put)
+            node.served.stream().filter(Provision.Put.class::isInstance).findAny().orElseThrow();
+    Subscriber written = put.kept().merge(put.subscriber(), alice("gold", false));
+    assertThat(written.barred()).isTrue();
+    assertThat(written.profile()).isEqualTo(keeps ? "gold" : "default");
+  }
+
   @Test
   void aPatchNeverWritesOnAVersionThatItHasNotRead() {
     barAfterReads(1);

@@ -11,6 +11,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Turn;
 import io.kestrel.protocol.WriteDate;
 import io.kestrel.state.OpenWrites;
+import io.kestrel.state.PartitionState;
 import io.kestrel.state.RecentStamps;
 
 /**
@@ -42,7 +43,7 @@ final class WriteDates {
   }
 
   Provision.Dated place(Provision.Dated write, long sentNanos) {
-    WriteDate date = write.date().judgedBy(() -> log.state().eps.records.stored(write.key()));
+    WriteDate date = judge(write);
     if (!date.turn().isStamped()) {
       return write.dated(date);
     }
@@ -67,6 +68,22 @@ final class WriteDates {
                 earlier,
                 heldUp ? 0 : SURELY_LATER_NANOS);
     return write.dated(date.after(Math.min(overtakenAfter, log.appliedIndex())));
+  }
+
+  /** This replica alone compares the write with what was read, so that all come to one verdict. */
+  private WriteDate judge(Provision.Dated write) {
+    PartitionState state = log.state();
+    WriteDate date = write.date().judgedBy(() -> state.eps.records.stored(write.key()));
+    int version = state.subscribers.versionOf(write.key());
+    boolean isOnItsVersion =
+        switch (write) {
+          case Provision.Put put -> put.expectedVersion() == version;
+          case Provision.Delete delete -> delete.expectedVersion() == version;
+          case Provision.Swap _ -> false;
+        };
+    return isOnItsVersion && state.level().atLeast(Level.V10)
+        ? date.asOf(state.subscribers.versionIndexOf(write.key()))
+        : date;
   }
 
   /** If a write is still young, all that is committed came before it, but for later stamps. */

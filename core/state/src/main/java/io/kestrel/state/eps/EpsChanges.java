@@ -10,6 +10,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.KeptFields;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PdnGateway;
@@ -71,6 +72,8 @@ public final class EpsChanges {
       case Provision.Disown disown ->
           out.putByte(9).putLong(disown.imsi()).putLong(disown.msisdn());
       case Provision.Swap swap -> out.put(swap);
+      case Provision.Put put when !put.kept().equals(KeptFields.NONE) && level.atLeast(Level.V10) ->
+          write(put.keeping(KeptFields.NONE), level, out.putByte(247).put(put.kept()));
       case Provision.Put put when put.otherVersion() != 0 && level.atLeast(Level.V8) ->
           write(
                   put.date(),
@@ -223,6 +226,7 @@ public final class EpsChanges {
               in.getBoolean(),
               readDate(in, level),
               in.getInt());
+      case 247 -> readKeeping(in, level);
       case 185 -> Provision.Swap.decode(in);
       case 12 ->
           new Provision.Delete(
@@ -300,6 +304,15 @@ public final class EpsChanges {
         in.getByte() | UlrEntry.flagsIn(marks) | flagOfTag,
         readActivity(in, level),
         readActivity(in, level));
+  }
+
+  private static Provision.Put readKeeping(Decoder in, Level level) {
+    KeptFields kept = KeptFields.decode(in);
+    int tag = in.getByte();
+    if (read(tag, in, level) instanceof Provision.Put put) {
+      return put.keeping(kept);
+    }
+    throw MalformedException.unknown("put", tag);
   }
 
   private static Encoder writeActivity(long device, long visit, Level level, Encoder out) {

@@ -11,6 +11,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.KeptFields;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
@@ -51,10 +52,10 @@ final class Provisioner {
 
   Answer put(Applying entry, Provision.Put request) {
     SubscriberTable table = state.subscribers;
-    Subscriber wanted = request.subscriber();
+    Subscriber wanted = withKeptFields(request);
     Plan plan = wanted.plan();
     boolean created = table.find(wanted.imsi()) == SubscriberTable.NO_ROW;
-    if (state.records.version(wanted.imsi()) != request.expectedVersion()
+    if (!isOnVersion(wanted.imsi(), request.expectedVersion(), request.date())
         || !isAsRead(wanted.imsi(), request.date())) {
       return Refusal.CONFLICT.answer();
     }
@@ -135,7 +136,7 @@ final class Provisioner {
     boolean existed = state.subscribers.find(request.imsi()) != SubscriberTable.NO_ROW;
     if (existed
         && entry.since(Level.V8)
-        && state.records.version(request.imsi()) != request.expectedVersion()) {
+        && !isOnVersion(request.imsi(), request.expectedVersion(), request.date())) {
       return Refusal.CONFLICT.answer(); // As a put, it yields only to what it has read.
     }
     if (existed && isOvertaken(request.imsi(), request.date())) {
@@ -172,6 +173,16 @@ final class Provisioner {
     return !entry.since(Level.V8)
         || (state.subscribers.has(row, Flag.PROVISIONED)
             && state.statusOf(row) == SimStatus.SWAPPING);
+  }
+
+  private Subscriber withKeptFields(Provision.Put put) {
+    Subscriber stored = put.kept().equals(KeptFields.NONE) ? null : state.records.stored(put.key());
+    return stored == null ? put.subscriber() : put.kept().merge(put.subscriber(), stored);
+  }
+
+  private boolean isOnVersion(long imsi, int version, WriteDate date) {
+    return state.records.version(imsi) == version
+        || date.isAsOf(state.subscribers.versionIndexOf(imsi));
   }
 
   private boolean isAsRead(long imsi, WriteDate date) {
@@ -218,7 +229,7 @@ final class Provisioner {
           ? deleteAbsent(table.findOrAdd(request.imsi()), entry, request.routedAway())
           : Refusal.USER_UNKNOWN.answer();
     }
-    if (table.version(row) != request.expectedVersion()
+    if (!isOnVersion(request.imsi(), request.expectedVersion(), request.date())
         || !isAsRead(request.imsi(), request.date())) {
       return Refusal.CONFLICT.answer();
     }
@@ -365,7 +376,7 @@ final class Provisioner {
       return Refusal.CONFLICT.answer();
     }
     if (!state.intents.locks(request.imsi())) {
-      state.subscribers.raiseVersion(row); // Otherwise the swap's end does.
+      state.subscribers.voidWrites(entry, row); // Otherwise the swap's end does.
     }
     state.messageWaiting.onNumberTaken(row, entry, request.msisdn());
     return Answer.DONE;

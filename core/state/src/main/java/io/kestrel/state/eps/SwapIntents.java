@@ -157,7 +157,7 @@ public final class SwapIntents {
         byLockedSim.put(sim.imsi(), intent);
         return given();
       }
-      state.subscribers.raiseVersion(row); // So no other copy of this step can succeed.
+      state.subscribers.voidWrites(entry, row); // So no other copy of this step can succeed.
       return answer;
     }
 

@@ -117,6 +117,9 @@ public final class SubscriberTable {
 
   private int roaming;
 
+  /** The last entry from level 10 on that has raised a version without a write, or 0. */
+  public long voidIndex;
+
   public final Graves graves;
 
   /** The rows whose IMSIs were buried. From level 10 on they stay vacant. */
@@ -326,6 +329,11 @@ public final class SubscriberTable {
     return lookUp(imsi, lastWrites::index, graves::lastWriteIndex, 0);
   }
 
+  /** It changes whenever this IMSI's version does, and seldom otherwise. */
+  public long versionIndexOf(long imsi) {
+    return Math.max(lastWriteIndexOf(imsi), voidIndex);
+  }
+
   private long lookUp(long imsi, IntToLongFunction ofRow, IntToLongFunction ofGrave, long absent) {
     int row = index.find(imsi);
     if (row != NO_ROW) {
@@ -440,8 +448,15 @@ public final class SubscriberTable {
     rows.put(row, VERSION, Math.max(version(row), least));
   }
 
+  /** Only for a write that is then noted among the {@link #lastWrites}. */
   public void raiseVersion(int row) {
     rows.put(row, VERSION, version(row) + 1);
+  }
+
+  /** Raises the version alone, so that no write on an earlier one succeeds. */
+  public void voidWrites(Applying entry, int row) {
+    raiseVersion(row);
+    voidIndex = entry.since(Level.V10) ? entry.index() : voidIndex;
   }
 
   public int mme(int row) {

@@ -16,6 +16,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.KeptFields;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -232,7 +233,7 @@ final class BulkWrites {
                   before,
                   noted,
                   turn,
-                  logged -> provisioning.put(wanted, Provisioning.asRead(before), logged));
+                  logged -> provisioning.putOver(before, wanted, keptFields(), logged));
       for (long held : before == null ? List.<Long>of() : before.subscriber().claimedKeys()) {
         if (!wanted.claimedKeys().contains(held)) {
           Runnable next = write;
@@ -240,6 +241,14 @@ final class BulkWrites {
         }
       }
       write.run();
+    }
+
+    private KeptFields keptFields() {
+      return switch (existing) {
+        case MERGE -> row.absentFields();
+        case RAISE -> KeptFields.ALL;
+        default -> KeptFields.NONE;
+      };
     }
 
     private boolean isAllowed(Subscriber wanted, @Nullable Subscriber stored, BulkLoad.Turn turn) {

@@ -25,6 +25,7 @@ import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.KeptFields;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.SimStatus;
@@ -239,11 +240,13 @@ public final class SubscriberRoutes {
     Holder.of(http).grants().require(wanted, stored == null ? null : stored.subscriber());
     Subscriber subscriber = withoutShownSqn(body, wanted, stored);
     check(subscriber, stored == null ? null : stored.subscriber().withImsData(stored.ims()));
-    return () -> replace(http, subscriber, stored);
+    KeptFields kept = http.method() == HandlerType.PATCH ? body.absentFields() : KeptFields.NONE;
+    return () -> replace(http, subscriber, stored, kept);
   }
 
-  private Answer replace(Context http, Subscriber subscriber, @Nullable SubscriberState stored) {
-    Answer answer = write(http, subscriber, Provisioning.asRead(stored));
+  private Answer replace(
+      Context http, Subscriber subscriber, @Nullable SubscriberState stored, KeptFields kept) {
+    Answer answer = write(http, subscriber, stored, kept);
     if (answer instanceof Answer.Stored now) {
       Subscriber record =
           stored != null && subscriber.keys().length == 0
@@ -254,11 +257,13 @@ public final class SubscriberRoutes {
     return answer;
   }
 
-  private Answer write(Context http, Subscriber subscriber, Provisioning.Condition condition) {
+  private Answer write(
+      Context http, Subscriber subscriber, @Nullable SubscriberState stored, KeptFields kept) {
     AuditLog.announce(http, Change.to(subscriber));
     Provisioning provisioning = provisioning(http);
     Cluster.Operation put =
-        new Caller(http).whilePermitted(done -> provisioning.put(subscriber, condition, done));
+        new Caller(http)
+            .whilePermitted(done -> provisioning.putOver(stored, subscriber, kept, done));
     Answer answer = cluster.run(put);
     while (Refusal.UNKNOWN_PROFILE.matches(answer)) {
       for (Item.Ref item : subscriber.plan().references()) {

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.aka.Sqn;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.KeptFields;
 import io.kestrel.protocol.Likeness;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
@@ -35,6 +36,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** One replica's memory changes behind the log's back. */
 class DifferingReplicasTest {
   private static final long WINDOW = Tuning.DEFAULT.windowSeqs();
+  private static final int NEVER = -1;
 
   @Test
   void aChangedBitIsFoundUnaskedAndOutlastsARestartOfAll() {
@@ -313,12 +315,22 @@ class DifferingReplicasTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/flipped-bit-acknowledges-a-write.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the AMF field at a sound site]")
   void norDoesOneThroughTheDamagedSite() {
     assertAPatchSpreadsNothing(B);
+  }
+
+  /** Its entry says that the version was current, and another has raised that first. */
+  @Test
+  void aWriteStillYieldsToTheLossOfItsNumber() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      s.run(500);
+      s.operator.call(A, new Provision.Disown(Card.IMSI, 1));
+      Reply bar = patchABar(s, B);
+      s.assertFails(bar);
+      assertThat(cardAt(s, A).barred()).isFalse();
+      card.delete();
+    });
   }
 
   @Test
@@ -327,17 +339,13 @@ class DifferingReplicasTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/flipped-bit-acknowledges-a-write.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the acknowledged bar]")
   void soDoesOneThatTheDamagedSiteAcknowledges() {
     assertAnAcknowledgedBarHolds(B);
   }
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/odd-site-spreads-its-state.md",
+      value = "journal/bugs/flipped-bit-acknowledges-a-write.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the SQNs across restarts]")
   void aRestartBeforeTheComparisonRepeatsNoSqnOfAWrongOffset() {
@@ -356,18 +364,117 @@ class DifferingReplicasTest {
     });
   }
 
-  @Test
-  void theOddOneIsStillTheOddOneWhenASuspendedSiteReturns() {
-    assertTheOddOneStaysOdd(false);
+  /** It loses its disk so long after the suspension, or never. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 1000, 8000, NEVER})
+  void theOddStateOutlastsNoSuspensionNorTheLossOfTheLastSoundDisk(int afterMillis) {
+    Story.tellOnce(
+        1,
+        LostNodeTest.QUICK,
+        s -> {
+          long sound = keysOfTheFirst(s, C);
+          makeAOdd(s);
+          s.node(C).kill();
+          for (int step = 0; step < 2000 && s.replica(A).suspendedSites() == 0; step++) {
+            s.run(5);
+          }
+          assertThat(s.replica(A).suspendedSites()).isEqualTo(1 << C);
+          if (afterMillis != NEVER) {
+            s.run(afterMillis);
+            s.node(B).kill();
+            s.wipe(B);
+          }
+          s.run(8000);
+          s.succeed(s.first.register(ALICE, A));
+          s.node(C).start();
+          s.run(10_000);
+          for (int site : List.of(A, B, C)) {
+            assertThat(keysOfTheFirst(s, site)).as("the keys at site %d", site).isEqualTo(sound);
+          }
+          assertThat(compare(s).differingPairs()).isZero();
+        });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/odd-site-spreads-its-state.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the keys at the returning site]")
-  void alsoIfTheOtherSiteHasLostItsDiskMeanwhile() {
-    assertTheOddOneStaysOdd(true);
+  void theOddOneIsStillTheOddOneAfterAShorterAbsence() {
+    Story.tellOnce(
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          makeAOdd(s);
+          s.node(C).kill();
+          s.run(30_000);
+          s.node(C).start();
+          s.run(5000);
+          assertThat(compare(s).oddSite()).isEqualTo(A);
+          rebuild(s, A);
+        });
+  }
+
+  /** The owner's disk has all entries that the odd one has dropped, but not that they committed. */
+  @Test
+  void aSiteThatReturnsNeedsNoStateOfTheOddOne() {
+    tell(s -> {
+      spoilKeys(s, B, 0);
+      compare(s);
+      s.run(3000);
+      s.node(A).kill();
+      s.run(2000);
+      s.node(C).kill();
+      s.wipe(C);
+      s.run(3000);
+      s.node(A).start();
+      s.run(8000);
+      s.succeed(s.first.register(ALICE, C));
+      assertThat(compare(s).oddSite()).isEqualTo(B);
+      rebuild(s, B);
+    });
+  }
+
+  /** Meanwhile no change is stored. */
+  @Test
+  void aRebuildBesideADeadSiteIsGivenUpIfItCannotEnd() {
+    Story.tellOnce(
+        1,
+        LostNodeTest.QUICK,
+        s -> {
+          makeAOdd(s);
+          // The log would take hours to pass so many walks.
+          tamper(s, A, 0, (table, row) -> table.setWalks(row, SubscriberTable.MAX_WALKS));
+          s.node(C).kill();
+          s.run(17_000);
+          s.succeed(s.first.register(ALICE, B));
+          assertThat(s.replica(B).suspendedSites()).isEqualTo(1 << C);
+          assertThat(s.replica(B).likeness().oddSite()).isEqualTo(A);
+          s.restart(A);
+        });
+  }
+
+  /** The offset breaks after the log has passed the odd state, so the raise needs the odd disk. */
+  @Test
+  void aRebuildBesideADeadSiteRepeatsNoSqn() {
+    Story.tellOnce(
+        1,
+        LostNodeTest.QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          makeAOdd(s);
+          tamper(
+              s,
+              A,
+              Card.INDEX,
+              (table, row) -> table.raiseOffset(row, table.offset(row) + 3 * WINDOW));
+          long wrong = s.cluster.memory(A, 0).orElseThrow().subscribers.offsetOf(Card.IMSI);
+          s.node(C).kill();
+          s.run(10_000);
+          assertThat(s.replica(A).readiness()).isEqualTo(Readiness.SERVING);
+          assertThat(s.cluster.memory(B, 0).orElseThrow().subscribers.offsetOf(Card.IMSI))
+              .isGreaterThanOrEqualTo(wrong);
+          s.node(C).start();
+          s.run(10_000);
+          assertThat(compare(s).differingPairs()).isZero();
+          card.delete();
+        });
   }
 
   private static void assertAPatchSpreadsNothing(int through) {
@@ -389,42 +496,26 @@ class DifferingReplicasTest {
       tamper(s, B, Card.INDEX, (table, row) -> table.raiseVersionTo(row, table.version(row) ^ 4));
       boolean acknowledged = s.await(patchABar(s, through)).succeeded();
       s.run(200);
-      assertThat(cardAt(s, A).barred()).as("the acknowledged bar").isEqualTo(acknowledged);
+      assertThat(acknowledged).isTrue();
+      for (int site : List.of(A, B, C)) {
+        assertThat(cardAt(s, site).barred()).as("the bar at site %d", site).isTrue();
+      }
       mendB(s);
       card.delete();
     });
   }
 
   /** Site A has taken a whole state, so its log cannot fill an empty disk. */
-  private static void assertTheOddOneStaysOdd(boolean losesADisk) {
-    Story.tellOnce(
-        1,
-        LostNodeTest.QUICK,
-        s -> {
-          long sound = keysOfTheFirst(s, C);
-          spoilKeys(s, A, 0);
-          compare(s);
-          rebuild(s, A);
-          spoilKeys(s, A, 0);
-          assertThat(compare(s).oddSite()).isEqualTo(A);
-          s.run(2000);
-          s.node(C).kill();
-          s.run(10_000);
-          assertThat(s.replica(B).suspendedSites()).isEqualTo(1 << C);
-          if (losesADisk) {
-            s.node(B).kill();
-            s.wipe(B);
-          }
-          s.run(8000);
-          s.node(C).start();
-          s.run(10_000);
-          assertThat(keysOfTheFirst(s, C)).as("the keys at the returning site").isEqualTo(sound);
-          assertThat(compare(s).oddSite()).isEqualTo(A);
-          rebuild(s, A);
-        });
+  private static void makeAOdd(Story s) {
+    spoilKeys(s, A, 0);
+    compare(s);
+    rebuild(s, A);
+    spoilKeys(s, A, 0);
+    assertThat(compare(s).oddSite()).isEqualTo(A);
+    s.run(2000);
   }
 
-  /** As the API does, it writes back all that this site has but the keys. */
+  /** As the API does, it sends all that this site has but the keys, and names only the bar. */
   private static Reply patchABar(Story s, int site) {
     Subscriber read = cardAt(s, site);
     var barred =
@@ -439,7 +530,9 @@ class DifferingReplicasTest {
             List.of());
     int version = s.cluster.memory(site, 0).orElseThrow().subscribers.versionOf(Card.IMSI);
     return s.operator.call(
-        site, new Provision.Put(barred, version, false, WriteDate.PROMPT.over(read)));
+        site,
+        new Provision.Put(barred, version, false, WriteDate.PROMPT.over(read))
+            .keeping(KeptFields.ALL.alikeIn(barred, read)));
   }
 
   private static Subscriber cardAt(Story s, int site) {
