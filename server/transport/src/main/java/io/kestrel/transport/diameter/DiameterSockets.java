@@ -31,6 +31,7 @@ public final class DiameterSockets {
   public DiameterSockets(Reactor reactor) {
     this.reactor = reactor;
     Ioctl.prepare();
+    TcpBytes.prepare();
     reactor.afterPoll(this::readUnwatched);
     reactor.beforeSleep(this::endTurn);
   }

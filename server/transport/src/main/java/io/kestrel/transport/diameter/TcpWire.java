@@ -17,13 +17,6 @@ final class TcpWire implements Wire {
   private static final long SIOCOUTQ = 0x5411;
   private static final long SIOCOUTQNSD = 0x894B;
 
-  /** No read is longer. */
-  private static final int STAGED_BYTES = 256 << 10;
-
-  /** The kernel's side of all of a thread's reads and writes, which so stays in the cache. */
-  private static final ThreadLocal<ByteBuffer> STAGED =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(STAGED_BYTES));
-
   /** A listening socket. */
   record Server(Socket socket, InetSocketAddress address) implements Source {
     /** Netty's form of an address of IPv6, behind its length. */
@@ -64,10 +57,12 @@ final class TcpWire implements Wire {
 
   private final Socket socket;
   private final InetAddress remote;
+  private final TcpBytes bytes;
 
   private TcpWire(Socket socket, InetSocketAddress remote) {
     this.socket = socket;
     this.remote = remote.getAddress();
+    bytes = new TcpBytes(socket.intValue());
   }
 
   /** Begins to connect. */
@@ -111,23 +106,12 @@ final class TcpWire implements Wire {
 
   @Override
   public int read(ByteBuffer into) throws IOException {
-    ByteBuffer staged = STAGED.get();
-    int bytes = socket.recv(staged, 0, into.remaining());
-    if (bytes > 0) {
-      into.put(into.position(), staged, 0, bytes).position(into.position() + bytes);
-    }
-    return bytes;
+    return bytes.receive(into);
   }
 
   @Override
   public void write(ByteBuffer from) throws IOException {
-    ByteBuffer staged = STAGED.get();
-    for (boolean room = true; room && from.hasRemaining(); ) {
-      int offered = Math.min(from.remaining(), STAGED_BYTES);
-      int taken = socket.send(staged.put(0, from, from.position(), offered), 0, offered);
-      from.position(from.position() + taken);
-      room = taken == offered;
-    }
+    bytes.send(from);
   }
 
   @Override
