@@ -47,6 +47,8 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
     this.handshake = handshake;
     tls = thread.settings.tls().get().newHandler(channel.alloc(), handshake.dialler != null);
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(UNSENT_BYTES, UNSENT_BYTES));
+    // Otherwise it stops at the mark behind each record, and a piece takes several system calls.
+    tls.setWrapDataSize(HEADER_BYTES + Strands.PIECE_BYTES);
     tls.handshakeFuture().addListener(_ -> sweeps = 0);
     channel.pipeline().addLast(tls, this);
     Hello ours = handshake.ours();
