@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The writing end of the write-ahead log. The owner's thread decides, and the workers write. */
 final class Log {
-  /** Little is ever dirty, so the spool's sync never queues behind a long write. */
-  private static final int DRAIN_BYTES = 512 << 10;
+  /** A drain's two syncs cost as much as half a megabyte. The spool has 4 MiB for each shard. */
+  private static final int DRAIN_BYTES = 3 << 19;
 
   private final Folder folder;
   private final Witness witness;

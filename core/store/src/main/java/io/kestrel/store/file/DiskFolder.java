@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 public final class DiskFolder implements Folder, Closeable {
   private static final String LOCK = "lock";
 
-  /** A drain fits one write. */
-  private static final int LOG_WRITE_BYTES = 1 << 20;
+  /** A drain takes two such writes. The spool's sync would queue behind a longer one. */
+  private static final int LOG_WRITE_BYTES = 896 << 10;
 
   private static final int SNAPSHOT_WRITE_BYTES = 512 << 10;
 
