@@ -51,7 +51,7 @@ public enum Level {
   }
 
   public boolean atLeast(Level other) {
-    return number >= other.number;
+    return ordinal() >= other.ordinal(); // The compiler knows a constant's ordinal, not its fields.
   }
 
   /** A writer at this level calls it before it writes something that came with a later one. */

@@ -1,13 +1,12 @@
 package io.kestrel.node;
 
 import io.kestrel.codec.Bulkhead;
-import io.kestrel.raft.Workspace;
 import io.kestrel.store.Lookahead;
 import java.util.ArrayDeque;
 
 /**
- * The partitions that have committed entries to apply. Their entries and tickets are fetched
- * together, and then the rows that those name.
+ * The partitions that have committed entries to apply. The rows that those name are fetched
+ * together.
  */
 final class Applies {
   private static final int PARTITIONS_AT_ONCE = 16;
@@ -19,15 +18,12 @@ final class Applies {
   private static final int ENOUGH_ROWS = 24;
 
   private final Lookahead lookahead;
-  private final Workspace workspace;
   private final Bulkhead bulkhead;
   private final ArrayDeque<Partition> due = new ArrayDeque<>();
-  private final ArrayDeque<Partition> fetched = new ArrayDeque<>();
   private final Partition[] batch = new Partition[PARTITIONS_AT_ONCE];
 
-  Applies(Lookahead lookahead, Workspace workspace, Bulkhead bulkhead) {
+  Applies(Lookahead lookahead, Bulkhead bulkhead) {
     this.bulkhead = bulkhead;
-    this.workspace = workspace;
     this.lookahead = lookahead;
   }
 
@@ -40,31 +36,9 @@ final class Applies {
 
   void run() {
     while (!due.isEmpty()) {
-      // Tickets, and an owner's entries, were written a round trip ago.
-      while (!due.isEmpty() && !workspace.hasEnoughToFetch()) {
-        Partition partition = due.remove();
-        partition.replica.prefetch();
-        fetched.add(partition);
-      }
-      workspace.fetch();
-      applyFetched();
-    }
-  }
-
-  /** What throws here will throw again, where it has a request or an entry to fail. */
-  private void expect(Partition partition) {
-    try {
-      partition.replica.expect();
-    } catch (RuntimeException fault) {
-      bulkhead.contain(fault, "a row was not fetched ahead");
-    }
-  }
-
-  private void applyFetched() {
-    while (!fetched.isEmpty()) {
       int count = 0;
-      while (count < batch.length && lookahead.keys() < ENOUGH_ROWS && !fetched.isEmpty()) {
-        Partition partition = fetched.remove();
+      while (count < batch.length && lookahead.keys() < ENOUGH_ROWS && !due.isEmpty()) {
+        Partition partition = due.remove();
         partition.appliesSoon = false;
         if (!partition.hasStopped()) {
           expect(partition);
@@ -75,6 +49,15 @@ final class Applies {
       for (int i = 0; i < count; i++) {
         batch[i].replica.apply();
       }
+    }
+  }
+
+  /** What throws here will throw again, where it has a request or an entry to fail. */
+  private void expect(Partition partition) {
+    try {
+      partition.replica.expect();
+    } catch (RuntimeException fault) {
+      bulkhead.contain(fault, "a row was not fetched ahead");
     }
   }
 }

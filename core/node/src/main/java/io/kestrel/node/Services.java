@@ -101,7 +101,7 @@ final class Services {
             tuning.patience().standbys() ? tuning.windowEntries() / 8 : 0);
     tables = new ShardTables(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
     tables.raises = context.follower::onRaise;
-    applies = new Applies(tables.lookahead, workspace, context.bulkhead);
+    applies = new Applies(tables.lookahead, context.bulkhead);
     vectors = new VectorMaker(random);
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());

@@ -1,7 +1,6 @@
 package io.kestrel.protocol;
 
-import java.util.EnumSet;
-import java.util.Set;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The application of a {@link Notice}. Only a connection that offers it carries one. */
@@ -26,11 +25,14 @@ public enum NoticeApplication {
     this.assumed = assumed;
   }
 
-  /** A new set of those that are {@link #assumed}. */
-  public static Set<NoticeApplication> allAssumed() {
-    Set<NoticeApplication> all = EnumSet.allOf(NoticeApplication.class);
-    all.removeIf(each -> !each.assumed);
-    return all;
+  /** Its place in a set of bits. */
+  public int bit() {
+    return 1 << ordinal();
+  }
+
+  /** The bits of those that are {@link #assumed}. */
+  public static int allAssumed() {
+    return Arrays.stream(ALL).filter(each -> each.assumed).mapToInt(NoticeApplication::bit).sum();
   }
 
   /** Null for the key of a host. */

@@ -97,26 +97,21 @@ final class Applier<R> {
     return Math.min(hardState.settledIndex(), limitIndex);
   }
 
-  void prefetch(Prefetch prefetch) {
-    long lastIndex = lastExpectedIndex();
-    if (lastIndex > appliedIndex) {
-      hardState.log.prefetch(appliedIndex, lastIndex, prefetch);
-      proposals.prefetch((int) (lastIndex - appliedIndex), prefetch);
-    }
-  }
-
-  private long lastExpectedIndex() {
-    return Math.min(lastApplicableIndex(), appliedIndex + MOST_EXPECTED);
-  }
-
   void expectCommitted() {
-    long lastIndex = lastExpectedIndex();
+    long lastIndex = Math.min(lastApplicableIndex(), appliedIndex + MOST_EXPECTED);
+    if (lastIndex <= appliedIndex) {
+      return;
+    }
+    int fetched = hardState.log.fetch(appliedIndex, lastIndex);
+    int ours = 0;
     for (long index = appliedIndex + 1; index <= lastIndex; index++) {
       Entry entry = hardState.log.get(index, workspace.applied);
       if (entry.hasCommand()) {
+        ours += proposals.isOurs(entry.proposalId()) ? 1 : 0;
         machine.expect(entry.command(workspace.command));
       }
     }
+    workspace.fetched += fetched + proposals.fetch(ours);
   }
 
   /**

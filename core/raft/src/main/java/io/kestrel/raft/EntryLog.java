@@ -4,7 +4,6 @@ import static io.kestrel.codec.Invariant.check;
 import static io.kestrel.raft.EntryPage.SHIFT;
 import static io.kestrel.raft.EntryPage.SLOTS;
 import static io.kestrel.raft.EntryPage.slotOf;
-import static io.kestrel.raft.Prefetch.LINE_BYTES;
 
 import io.kestrel.store.Shelf;
 import java.util.ArrayDeque;
@@ -23,6 +22,8 @@ final class EntryLog {
 
   /** A page that is dropped and made anew lives long enough for the collector to copy it. */
   private static final int MOST_SPARES = OPEN_PAGES;
+
+  private static final int LINE_BYTES = 64;
 
   /** About what a busy partition appends between two flushes. */
   private static final int AHEAD_BYTES = 6 * LINE_BYTES;
@@ -44,7 +45,7 @@ final class EntryLog {
   private byte[] lastPage = NO_PAGE;
 
   private int lastEnd;
-  private int prefetchedEnd;
+  private int fetchedEnd;
 
   // By a page's number, modulo their length. A page that is kept is in one of the two.
   private byte[] @Nullable [] pages = new byte[4][];
@@ -132,17 +133,31 @@ final class EntryLog {
         (int) (endIndex - afterIndex));
   }
 
-  /** Adds the same entries, and the room for the next few that will be appended. */
-  void prefetch(long afterIndex, long toIndex, Prefetch prefetch) {
+  /**
+   * Brings the same entries into the processor's cache, and the room for the next few that will be
+   * appended. Java has no prefetch instruction, and only the misses of a very short loop overlap.
+   * Returns a sum that means nothing.
+   */
+  int fetch(long afterIndex, long toIndex) {
     int ahead = Math.min(lastEnd + AHEAD_BYTES, lastPage.length);
-    prefetch.add(lastPage, Math.max(lastEnd, prefetchedEnd), ahead);
-    prefetchedEnd = ahead;
-    byte[] page = pages[placeOf(afterIndex + 1 >> SHIFT)];
-    if (page != null) {
-      int start = EntryPage.start(page, slotOf(afterIndex + 1));
-      int end = EntryPage.start(page, slotOf(Math.min(toIndex, afterIndex + 1 | SLOTS - 1)) + 1);
-      prefetch.add(page, start, Math.min(end + LINE_BYTES - 1, page.length));
+    int sum = fetch(lastPage, Math.max(lastEnd, fetchedEnd), ahead);
+    fetchedEnd = ahead;
+    for (long index = afterIndex + 1; index <= toIndex; index = (index | SLOTS - 1) + 1) {
+      byte[] page = pages[placeOf(index >> SHIFT)];
+      if (page != null) {
+        int end = EntryPage.start(page, slotOf(Math.min(toIndex, index | SLOTS - 1)) + 1);
+        sum += fetch(page, EntryPage.start(page, slotOf(index)), end) + page[end - 1];
+      }
     }
+    return sum;
+  }
+
+  private static int fetch(byte[] page, int start, int end) {
+    int sum = 0;
+    for (int at = start; at < end; at += LINE_BYTES) {
+      sum += page[at];
+    }
+    return sum;
   }
 
   /** Puts an entry at an index, dropping those from there on. */
@@ -228,7 +243,7 @@ final class EntryLog {
       shelve(placeOf(number - OPEN_PAGES));
     }
     lastEnd = EntryPage.HEAD_BYTES;
-    prefetchedEnd = 0;
+    fetchedEnd = 0;
     EntryPage.begin(lastPage, slotOf(index));
     pages[placeOf(number)] = lastPage;
   }

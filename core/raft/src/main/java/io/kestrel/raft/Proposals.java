@@ -76,12 +76,12 @@ final class Proposals<R> {
     }
   }
 
-  /** So many entries are about to be applied. Those that are not ours bring the next ones early. */
-  void prefetch(int entries, Prefetch prefetch) {
-    tickets.prefetch(sent, entries, 3, prefetch);
+  /** So many of ours are about to be applied. */
+  int fetch(int entries) {
+    return tickets.fetch(sent, entries, Ticket.PROPOSAL_BYTES);
   }
 
-  private boolean isOurs(long id) {
+  boolean isOurs(long id) {
     return id >= firstId && id < firstId + count;
   }
 

@@ -82,8 +82,9 @@ final class Queries {
   }
 
   /** An answer confirms about one read, and the next is looked at. */
-  void prefetch(Prefetch prefetch) {
-    tickets.prefetch(reads, firstUnconfirmed + (answers == 0 ? 0 : answers + 1), 2, prefetch);
+  int fetch() {
+    return tickets.fetch(
+        reads, firstUnconfirmed + (answers == 0 ? 0 : answers + 1), Ticket.READ_BYTES);
   }
 
   void expectConfirmed(long settledIndex) {

@@ -22,7 +22,6 @@ public final class Replica<R> {
   private final Peers peers;
   private final Workspace workspace;
   private final Tickets tickets;
-  private final Prefetch prefetch;
   private final Proposals<R> proposals;
   private final Queries queries;
   private final Applier<R> applier;
@@ -43,7 +42,6 @@ public final class Replica<R> {
     this.pace = pace;
     workspace = env.workspace();
     tickets = workspace.tickets;
-    prefetch = workspace.prefetch;
     hardState = new HardState(env);
     peers = new Peers(partition, site, env, hardState);
     proposals = new Proposals<>(env, pace);
@@ -274,14 +272,9 @@ public final class Replica<R> {
     }
   }
 
-  /** Names the entries and tickets that {@link #expect} reads, for {@link Workspace#fetch}. */
-  public void prefetch() {
-    applier.prefetch(prefetch);
-    queries.prefetch(prefetch);
-  }
-
   /** Tells the machine of the commands that {@link #apply} will bring. */
   public void expect() {
+    workspace.fetched = queries.fetch();
     applier.expectCommitted();
     queries.expectConfirmed(hardState.settledIndex());
   }

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class Ticket {
   static final int HEAD_BYTES = 48;
 
+  // About what an SRR's and a ULR's take.
+  static final int READ_BYTES = 100;
+  static final int PROPOSAL_BYTES = 172;
+
   private static final int NOTE = 0;
   private static final int END = 4;
   private static final int BORN = 8;

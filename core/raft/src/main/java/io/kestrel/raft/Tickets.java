@@ -99,17 +99,19 @@ final class Tickets {
   }
 
   /**
-   * Adds so many cache lines of each of a queue's oldest, which were last used a round trip ago.
+   * Brings up to 192 bytes of each of a queue's oldest into the processor's cache, since they were
+   * last used a round trip ago. Returns a sum that means nothing.
    */
-  void prefetch(TicketQueue queue, int oldest, int lines, Prefetch prefetch) {
+  int fetch(TicketQueue queue, int oldest, int bytes) {
+    int sum = 0;
     for (int place = Math.min(oldest, queue.size()) - 1; place >= 0; place--) {
       int number = queue.get(place);
-      prefetch.add(
-          pages[number >>> PAGE_SHIFT],
-          offsetOf(number),
-          offsetOf(number) + lines * Prefetch.LINE_BYTES);
-      prefetch.add(objects, placeOf(number));
+      byte[] page = pages[number >>> PAGE_SHIFT];
+      int at = offsetOf(number);
+      sum += page[at] + page[at + bytes / 3] + page[at + bytes * 2 / 3] + page[at + bytes];
+      sum += objects[placeOf(number)] == null ? 0 : 1;
     }
+    return sum;
   }
 
   Object listener(int number) {

@@ -13,22 +13,13 @@ public final class Workspace {
   final Entry received = new Entry();
   final Decoder command = new Decoder();
 
-  final Prefetch prefetch = new Prefetch();
-
   boolean gathersReads;
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  int fetched;
 
   /** While batches close on a beat anyway, a partition's reads share one probe in each. */
   public void setGathersReads(boolean gathers) {
     gathersReads = gathers;
-  }
-
-  /** Whether it is time to {@link #fetch}. */
-  public boolean hasEnoughToFetch() {
-    return prefetch.hasEnough();
-  }
-
-  /** Brings what {@link Replica#prefetch} has named into the cache. */
-  public void fetch() {
-    prefetch.run();
   }
 }

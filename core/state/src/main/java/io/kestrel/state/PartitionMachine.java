@@ -36,6 +36,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   private PartitionState state;
   private Predicate<PartitionState> admission = _ -> true;
   private boolean beginsLevel9;
+  private int expectedUlrs;
 
   public PartitionMachine(ShardTables tables, Dating dating, OwedNotices.Listener listener) {
     this.tables = tables;
@@ -72,6 +73,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       long imsi = UlrEntry.imsiOf(command);
       state.subscribers.expectUlr(imsi, tables.lookahead);
       state.notices.table.expect(imsi, tables.lookahead);
+      state.eps.registrations.expectUlrs(++expectedUlrs);
     } else if (Entries.takeHeadOfCall(command)) {
       expectChange(command);
     }
@@ -159,6 +161,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   }
 
   private Answer applyUlr() {
+    expectedUlrs = 0;
     prepare(ulr.retransmitted);
     return state.eps.ulrs.register(entry, ulr);
   }

@@ -15,7 +15,6 @@ public final class KeyIndex {
   private static final int MIN_SLOTS = 16;
   private static final int MAX_SLOTS = 1 << 30;
   private static final int FETCHED_SLOTS = 128;
-  private static final int GUESS_BITS = 4;
   private static final int PAGE_SHIFT = 14;
   private static final int PAGE_SLOTS = 1 << PAGE_SHIFT;
 
@@ -39,8 +38,6 @@ public final class KeyIndex {
   private long lastKey;
   private int lastRow = -1;
 
-  private final int[] guesses = new int[1 << GUESS_BITS];
-
   /** Keeps the compiler from dropping loads whose values nobody needs. */
   @SuppressWarnings("UnusedVariable")
   private int fetched;
@@ -60,20 +57,24 @@ public final class KeyIndex {
   /** The row with this key, or -1. */
   public int find(long key) {
     if (key != lastKey || lastRow < 0) {
-      int guess = guesses[placeOfGuess(key)];
-      boolean right =
-          guess >= 0 && guess < indexedRows && (rows.getLong(guess, 0) & keyMask) == key;
-      lastRow = right && key != keyMask ? guess : search(key);
-      lastKey = key;
+      turnTo(key);
     }
     return lastRow;
+  }
+
+  /** The launcher keeps the compiler from inlining it, by its name. */
+  private void turnTo(long key) {
+    int guess = memory.guesses.rowOf(key);
+    boolean right = guess >= 0 && guess < indexedRows && (rows.getLong(guess, 0) & keyMask) == key;
+    lastRow = right && key != keyMask ? guess : search(key);
+    lastKey = key;
   }
 
   private int search(long key) {
     long hash = hash(key);
     int tag = tag(hash);
     for (int slot = firstSlot(hash); ; slot = next(slot)) {
-      int entry = memory.getInt(address(slot));
+      int entry = Memory.getInt(this, address(slot));
       if (entry == 0) {
         return -1;
       }
@@ -89,22 +90,23 @@ public final class KeyIndex {
     return address(firstSlot(hash));
   }
 
-  /** The row that {@link #find} would nearly always give, and will try first. It reads no row. */
-  int likelyRow(long key, long hash) {
+  /**
+   * The row that {@link #find} would nearly always give, and will try first. It reads no row.
+   *
+   * @param first the {@link #firstAddress} of the key's hash
+   */
+  int likelyRow(long key, long hash, long first) {
     int tag = tag(hash);
-    int slot = firstSlot(hash);
-    int entry = memory.getInt(address(slot));
-    while (entry != 0 && (entry & ~mask) != tag) {
-      slot = next(slot);
-      entry = memory.getInt(address(slot));
+    int entry = Memory.getInt(this, first);
+    if ((entry & ~mask) != tag) {
+      for (int slot = firstSlot(hash); entry != 0 && (entry & ~mask) != tag; ) {
+        slot = next(slot);
+        entry = entryAt(slot);
+      }
     }
     int row = (entry & mask) - 1;
-    guesses[placeOfGuess(key)] = row;
+    memory.guesses.put(key, row);
     return row;
-  }
-
-  private static int placeOfGuess(long key) {
-    return (int) (key * 0x9e3779b97f4a7c15L >>> Long.SIZE - GUESS_BITS);
   }
 
   /** Appends a row for a key that has none, and returns it. */
@@ -176,7 +178,7 @@ public final class KeyIndex {
       }
       int sum = 0;
       for (long address : addresses) {
-        sum += memory.getByte(address);
+        sum += Memory.getByte(this, address);
       }
       fetched = sum;
       for (long hash : hashes) {
@@ -233,13 +235,13 @@ public final class KeyIndex {
   int damageOf(int page) {
     long parity = 0;
     for (long at = pages[page], end = at + pageBytes(); at < end; at += Long.BYTES) {
-      parity ^= memory.getLong(at);
+      parity ^= Memory.getLong(this, at);
     }
     return Long.hashCode(parity) ^ parities[page];
   }
 
   private long keyOf(int row) {
-    return memory.getLong(rows.start(row)) & keyMask;
+    return Memory.getLong(this, rows.start(row)) & keyMask;
   }
 
   private void insert(long hash, int row) {
@@ -247,7 +249,7 @@ public final class KeyIndex {
       return;
     }
     int slot = firstSlot(hash);
-    while (memory.getInt(address(slot)) != 0) {
+    while (Memory.getInt(this, address(slot)) != 0) {
       slot = next(slot);
     }
     change(slot, 0, tag(hash) | row + 1);
@@ -274,11 +276,11 @@ public final class KeyIndex {
   }
 
   private int entryAt(int slot) {
-    return memory.getInt(address(slot));
+    return Memory.getInt(this, address(slot));
   }
 
   private void change(int slot, int from, int to) {
-    memory.putInt(address(slot), to);
+    Memory.putInt(this, address(slot), to);
     parities[slot >>> PAGE_SHIFT] ^= from ^ to;
   }
 

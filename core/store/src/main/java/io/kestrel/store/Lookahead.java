@@ -1,6 +1,5 @@
 package io.kestrel.store;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,29 +12,40 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lookahead {
   private static final int CAPACITY = 64;
-  private static final int LINE_SHIFT = 6;
-  private static final int LINES_A_ROW = 3;
 
-  private final Memory memory;
-  private final KeyIndex[] indexes = new KeyIndex[CAPACITY];
-  private final @Nullable Rows[] besides = new Rows[CAPACITY];
-  private final long[] keys = new long[CAPACITY];
-  private final long[] hashes = new long[CAPACITY];
-  private final int[] lengths = new int[CAPACITY];
+  /** A key whose row is wanted. */
+  private static final class Key {
+    KeyIndex index;
+    @Nullable Rows beside;
+    long key;
+    long hash;
+    int bytes;
+
+    Key(KeyIndex index) {
+      this.index = index;
+    }
+  }
+
+  private final Key[] keys = new Key[CAPACITY];
   private final long[] slots = new long[CAPACITY];
   private int count;
 
-  /**
-   * An address in each line of the rows: of those that are known or named, and two for each key.
-   */
-  private final long[] lines = new long[4 * CAPACITY * LINES_A_ROW];
+  /** The first and the last address of each row: those that are known or named, and two a key. */
+  private final long[] spans = new long[2 * 4 * CAPACITY];
 
-  private int lineCount;
+  private int spansEnd;
 
   private final long[][] arrays = new long[CAPACITY][];
   private final int[] places = new int[CAPACITY];
-  private final @Nullable Rows[] nameds = new Rows[CAPACITY];
   private int arrayCount;
+
+  /** By the place in {@link #arrays}. Few have one, and their bits say which. */
+  private final Rows[] nameds = new Rows[CAPACITY];
+
+  private long namedBits;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the rows' memory alive.
+  private final Memory memory;
 
   /** Keeps the compiler from dropping loads whose values nobody needs. */
   @SuppressWarnings("UnusedVariable")
@@ -53,31 +63,39 @@ public final class Lookahead {
     if (count == CAPACITY) {
       fetch();
     }
-    indexes[count] = index;
-    besides[count] = beside;
-    lengths[count] = bytes;
-    keys[count] = key;
-    hashes[count++] = KeyIndex.hash(key);
+    Key wanted = keys[count];
+    if (wanted == null) {
+      wanted = new Key(index);
+      keys[count] = wanted;
+    }
+    wanted.index = index;
+    wanted.beside = beside;
+    wanted.key = key;
+    wanted.hash = KeyIndex.hash(key);
+    wanted.bytes = bytes;
+    slots[count] = index.firstAddress(wanted.hash);
+    count++;
   }
 
   /** Adds an element of an array on the heap. */
   public void add(long[] array, int place) {
-    add(array, place, null);
-  }
-
-  /** The same, and the row of this table that the element's low half names, unless that is 0. */
-  public void add(long[] array, int place, @Nullable Rows named) {
     if (arrayCount == CAPACITY) {
       fetch();
     }
-    nameds[arrayCount] = named;
     arrays[arrayCount] = array;
     places[arrayCount++] = place;
   }
 
+  /** The same, and the row of this table that the element's low half names, unless that is 0. */
+  public void add(long[] array, int place, Rows named) {
+    add(array, place);
+    nameds[arrayCount - 1] = named;
+    namedBits |= 1L << arrayCount - 1;
+  }
+
   /** Adds a row whose number is known. */
   public void add(Rows table, int row) {
-    if (lineCount > (CAPACITY - 1) * LINES_A_ROW) {
+    if (spansEnd == 2 * CAPACITY) {
       fetch();
     }
     list(table, row, table.rowBytes);
@@ -89,63 +107,61 @@ public final class Lookahead {
   }
 
   public void fetch() {
+    long sum = touchSlots();
     for (int i = 0; i < count; i++) {
-      slots[i] = indexes[i].firstAddress(hashes[i]);
+      listRowsOf(keys[i], slots[i]);
     }
-    long sum = touch(slots, count);
+    for (; namedBits != 0; namedBits &= namedBits - 1) {
+      int i = Long.numberOfTrailingZeros(namedBits);
+      int row = (int) arrays[i][places[i]];
+      if (row != 0) {
+        list(nameds[i], row, nameds[i].rowBytes);
+      }
+    }
+    fetched = sum + touchRows();
+    count = 0;
+    arrayCount = 0;
+    spansEnd = 0;
+  }
+
+  private void listRowsOf(Key wanted, long slot) {
+    Rows rows = wanted.index.rows;
+    int row = wanted.index.likelyRow(wanted.key, wanted.hash, slot);
+    if (row >= 0) {
+      list(rows, row, Math.min(wanted.bytes, rows.rowBytes));
+      Rows beside = wanted.beside;
+      if (beside != null && row < beside.size()) {
+        list(beside, row, beside.rowBytes);
+      }
+    }
+  }
+
+  private void list(Rows table, int row, int bytes) {
+    long first = table.start(row);
+    int at = spansEnd;
+    spans[at] = first;
+    spans[at + 1] = first + bytes - 1;
+    spansEnd = at + 2;
+  }
+
+  private long touchSlots() {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += Memory.getByte(this, slots[i]);
+    }
     for (int i = 0; i < arrayCount; i++) {
       sum += arrays[i][places[i]];
     }
-    listRowsOfKeys();
-    listNamedRows();
-    fetched = sum + touch(lines, lineCount);
-    Arrays.fill(indexes, 0, count, null);
-    Arrays.fill(arrays, 0, arrayCount, null);
-    count = 0;
-    arrayCount = 0;
-    lineCount = 0;
+    return sum;
   }
 
-  private void listRowsOfKeys() {
-    for (int i = 0; i < count; i++) {
-      KeyIndex index = indexes[i];
-      int row = index.likelyRow(keys[i], hashes[i]);
-      if (row >= 0) {
-        list(index.rows, row, Math.min(lengths[i], index.rows.rowBytes));
-        Rows beside = besides[i];
-        if (beside != null && row < beside.size()) {
-          list(beside, row, beside.rowBytes);
-        }
-      }
-    }
-  }
-
-  private void listNamedRows() {
-    for (int i = 0; i < arrayCount; i++) {
-      Rows table = nameds[i];
-      int row = (int) arrays[i][places[i]];
-      if (table != null && row != 0) {
-        list(table, row, table.rowBytes);
-      }
-    }
-  }
-
-  /** It keeps as many of the three as the bytes have lines. A branch on that would be a guess. */
-  private void list(Rows table, int row, int bytes) {
-    long first = table.start(row);
-    long last = first + bytes - 1;
-    int at = lineCount;
-    lines[at] = first;
-    lines[at + 1] = last;
-    lines[at + 2] = first + (bytes >> 1);
-    lineCount =
-        at + Math.min(LINES_A_ROW, 1 + (int) ((last >> LINE_SHIFT) - (first >> LINE_SHIFT)));
-  }
-
-  private long touch(long[] addresses, int end) {
+  private long touchRows() {
     long sum = 0;
-    for (int i = 0; i < end; i++) {
-      sum += memory.getByte(addresses[i]);
+    for (int at = 0; at < spansEnd; at += 2) {
+      long first = spans[at];
+      long last = spans[at + 1];
+      sum += Memory.getByte(this, first) + Memory.getByte(this, last);
+      sum += Memory.getByte(this, first + last >>> 1);
     }
     return sum;
   }

@@ -31,6 +31,7 @@ public final class Memory {
   private final Arena lifetime = Arena.ofAuto();
   private final HugePages hugePages = new HugePages();
   private final Map<Integer, ArrayDeque<Long>> freeBySize = new HashMap<>();
+  final Guesses guesses = new Guesses();
   long work;
   private long chunkBytes = FIRST_CHUNK_BYTES;
   private long next;
@@ -80,35 +81,37 @@ public final class Memory {
     hugePages.count(page, bytes, -1);
   }
 
-  byte getByte(long address) {
+  // The holder is this object or one that refers to it, which a caller need not load.
+
+  static byte getByte(Object holder, long address) {
     try {
       return UnsafeApi.getByte(address);
     } finally {
-      reachabilityFence(this);
+      reachabilityFence(holder);
     }
   }
 
-  long getLong(long address) {
+  static long getLong(Object holder, long address) {
     try {
       return UnsafeApi.getLong(address);
     } finally {
-      reachabilityFence(this);
+      reachabilityFence(holder);
     }
   }
 
-  int getInt(long address) {
+  static int getInt(Object holder, long address) {
     try {
       return UnsafeApi.getInt(address);
     } finally {
-      reachabilityFence(this);
+      reachabilityFence(holder);
     }
   }
 
-  short getShort(long address) {
+  static short getShort(Object holder, long address) {
     try {
       return UnsafeApi.getShort(address);
     } finally {
-      reachabilityFence(this);
+      reachabilityFence(holder);
     }
   }
 
@@ -121,27 +124,27 @@ public final class Memory {
     }
   }
 
-  void putLong(long address, long value) {
+  static void putLong(Object holder, long address, long value) {
     try {
       UnsafeApi.putLong(address, value);
     } finally {
-      reachabilityFence(this);
+      reachabilityFence(holder);
     }
   }
 
-  void putInt(long address, int value) {
+  static void putInt(Object holder, long address, int value) {
     try {
       UnsafeApi.putInt(address, value);
     } finally {
-      reachabilityFence(this);
+      reachabilityFence(holder);
     }
   }
 
-  void putShort(long address, short value) {
+  static void putShort(Object holder, long address, short value) {
     try {
       UnsafeApi.putShort(address, value);
     } finally {
-      reachabilityFence(this);
+      reachabilityFence(holder);
     }
   }
 

@@ -71,7 +71,7 @@ public final class RecordRing {
     }
     int last = pages - 1;
     long at = addresses[last] + usedBytes[last];
-    memory.putInt(at, record.size());
+    Memory.putInt(this, at, record.size());
     memory.putBytes(at + Integer.BYTES, record.array(), 0, record.size());
     usedBytes[last] += bytes;
     lastIndexes[last] = index;
@@ -103,8 +103,8 @@ public final class RecordRing {
     for (int page = 0; page < pages && (page == 0 || lastIndexes[page - 1] <= lastIndex); page++) {
       if (lastIndexes[page] > index) {
         long at = addresses[page];
-        while (memory.getLong(at + Integer.BYTES) <= index) {
-          at += Integer.BYTES + memory.getInt(at);
+        while (Memory.getLong(this, at + Integer.BYTES) <= index) {
+          at += Integer.BYTES + Memory.getInt(this, at);
         }
         int bytes = (int) (addresses[page] + usedBytes[page] - at);
         int into = out.claim(bytes);

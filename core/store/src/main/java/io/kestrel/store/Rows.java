@@ -40,6 +40,9 @@ public final class Rows {
   private long lastRow = NO_ROW;
   private long lastStart;
 
+  /** The last row too, if no view needs its page as it is. */
+  private long writableRow = NO_ROW;
+
   public Rows(int rowBytes, Memory memory) {
     Invariant.check(rowBytes > 0 && rowBytes <= MAX_PAGE_BYTES, "a row fits a page");
     this.rowBytes = rowBytes;
@@ -89,20 +92,20 @@ public final class Rows {
   /** Stores as many of the value's low bits as the column has. */
   public void put(int row, Column column, long value) {
     long address = writable(row, column.offset(), Long.BYTES);
-    memory.putLong(address, column.into(memory.getLong(address), value));
+    Memory.putLong(this, address, column.into(Memory.getLong(this, address), value));
   }
 
   public long getLong(int row, int offset) {
-    return memory.getLong(address(row, offset, Long.BYTES));
+    return Memory.getLong(this, address(row, offset, Long.BYTES));
   }
 
   public int getInt(int row, int offset) {
-    return memory.getInt(address(row, offset, Integer.BYTES));
+    return Memory.getInt(this, address(row, offset, Integer.BYTES));
   }
 
   /** An unsigned 16-bit value. */
   public int getShort(int row, int offset) {
-    return memory.getShort(address(row, offset, Short.BYTES)) & 0xffff;
+    return Memory.getShort(this, address(row, offset, Short.BYTES)) & 0xffff;
   }
 
   public void getBytes(int row, int offset, byte[] into, int length) {
@@ -110,15 +113,15 @@ public final class Rows {
   }
 
   public void putLong(int row, int offset, long value) {
-    memory.putLong(writable(row, offset, Long.BYTES), value);
+    Memory.putLong(this, writable(row, offset, Long.BYTES), value);
   }
 
   public void putInt(int row, int offset, int value) {
-    memory.putInt(writable(row, offset, Integer.BYTES), value);
+    Memory.putInt(this, writable(row, offset, Integer.BYTES), value);
   }
 
   public void putShort(int row, int offset, int value) {
-    memory.putShort(writable(row, offset, Short.BYTES), (short) value);
+    Memory.putShort(this, writable(row, offset, Short.BYTES), (short) value);
   }
 
   public void putBytes(int row, int offset, byte[] from) {
@@ -141,7 +144,7 @@ public final class Rows {
       memory.release(pages[last >>> pageShift], pageBytes());
     }
     size = last;
-    lastRow = NO_ROW;
+    forgetLastRow();
   }
 
   /** A view of the rows as they are now. Several may be open. */
@@ -176,7 +179,7 @@ public final class Rows {
       }
     }
     size = 0;
-    lastRow = NO_ROW;
+    forgetLastRow();
   }
 
   /** The part of a page that a table of {@code rows} rows uses. */
@@ -214,32 +217,53 @@ public final class Rows {
   private <V extends View> V open(V view) {
     views.add(view);
     imaged = true;
+    forgetLastRow();
     return view;
   }
 
   private long address(int row, int offset, int length) {
     if (row != lastRow) {
-      lastStart = start(row);
-      lastRow = row;
+      turnTo(row);
     }
+    return field(offset, length);
+  }
+
+  private long writable(int row, int offset, int length) {
+    if (row != writableRow) {
+      turnToWritable(row);
+    }
+    return field(offset, length);
+  }
+
+  private long field(int offset, int length) {
     // Nearly all offsets and lengths are constants, which leaves one comparison.
-    if ((offset | length) < 0 || (long) offset + length > rowBytes) {
+    if ((offset | length | offset + length) < 0 || offset + length > rowBytes) {
       throw new IndexOutOfBoundsException("a field lies outside its row");
     }
     return lastStart + offset;
   }
 
-  private long writable(int row, int offset, int length) {
-    if (imaged) {
-      preserve(row >>> pageShift);
-    }
-    return address(row, offset, length);
+  // The launcher keeps the compiler from inlining these two, by their names.
+
+  private void turnTo(int row) {
+    lastStart = start(row);
+    lastRow = row;
+    writableRow = imaged ? NO_ROW : row;
   }
 
-  private void preserve(int page) {
-    for (int i = 0; i < views.size(); i++) {
-      views.get(i).preserve(page);
+  private void turnToWritable(int row) {
+    if (row != lastRow) {
+      turnTo(row);
     }
+    for (int i = 0; imaged && i < views.size(); i++) {
+      views.get(i).preserve(row >>> pageShift);
+    }
+    writableRow = row;
+  }
+
+  private void forgetLastRow() {
+    lastRow = NO_ROW;
+    writableRow = NO_ROW;
   }
 
   /** Adds rows, with any contents, within one page, and returns the address of the first. */

@@ -42,10 +42,10 @@ class ChecksumTest {
           i % 2 == 0
               ? rows.start(random.nextInt(KEYS)) + Integer.BYTES * random.nextLong(6)
               : index.firstAddress(random.nextLong());
-      int before = memory.getInt(address);
-      memory.putInt(address, before ^ 1 << random.nextInt(Integer.SIZE));
+      int before = Memory.getInt(memory, address);
+      Memory.putInt(memory, address, before ^ 1 << random.nextInt(Integer.SIZE));
       assertThat(sum()).isNotEqualTo(whole);
-      memory.putInt(address, before);
+      Memory.putInt(memory, address, before);
     }
     assertThat(sum()).isEqualTo(whole);
   }

@@ -52,6 +52,35 @@ class RowsTest {
   }
 
   @Test
+  void anImageKeepsTheRowThatWasLastWrittenOrRead() {
+    fill(1300, 1);
+    Image afterAWrite = rows.image();
+    rows.putLong(1299, 104, 0);
+    assertThat(rows.getLong(3, 104)).isEqualTo(4);
+    rows.putLong(3, 104, 0);
+    assertHolds(afterAWrite, 1300, 1);
+  }
+
+  @Test
+  void aKeyThatWasFetchedForOneIndexMisleadsNoOther() {
+    var one = new KeyIndex(rows, Column.FIRST_LONG, memory);
+    var other = new KeyIndex(new Rows(Long.BYTES, memory), Column.FIRST_LONG, memory);
+    var lookahead = new Lookahead(memory);
+    for (int key = 0; key < 100; key++) {
+      one.add(key);
+      other.add(139 - key);
+    }
+    for (int key = 0; key < 140; key++) {
+      lookahead.add(one, key, 112, null);
+    }
+    lookahead.fetch();
+    for (int key = 0; key < 140; key++) {
+      assertThat(other.find(key)).isEqualTo(key < 40 ? -1 : 139 - key);
+      assertThat(one.find(key)).isEqualTo(key < 100 ? key : -1);
+    }
+  }
+
+  @Test
   void closingCopiesNoPageThatAnImageHasYetToRead() {
     fill(20_000, 1);
     Image image = rows.image();

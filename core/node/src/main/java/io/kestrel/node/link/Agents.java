@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -85,7 +84,8 @@ public final class Agents {
     /** Whether it leads to more hosts than one. */
     private boolean relayed;
 
-    private final Set<NoticeApplication> offered = NoticeApplication.allAssumed();
+    /** The {@linkplain NoticeApplication#bit bits} of its applications. */
+    private int offered = NoticeApplication.allAssumed();
 
     /** Random, so that no later route has it, at this shard or any other. */
     private final long id;
@@ -130,7 +130,7 @@ public final class Agents {
     }
 
     private boolean mayLeadTo(long hostKey, NoticeApplication application) {
-      return offered.contains(application)
+      return (offered & application.bit()) != 0
           && (hostKey == peerKey || !unfit.contains(hostKey) || hostKeys.contains(hostKey));
     }
 
@@ -212,9 +212,9 @@ public final class Agents {
     }
     NoticeApplication excepted = NoticeApplication.exceptedBy(reaches.hostKey());
     if (excepted != null && excepted.assumed) {
-      route.offered.remove(excepted);
+      route.offered &= ~excepted.bit();
     } else if (excepted != null) {
-      route.offered.add(excepted);
+      route.offered |= excepted.bit();
     } else if (reaches.hostKey() == ToNode.Reaches.MAY_RELAY) {
       route.mayRelay = true;
       if (relays.contains(route.peerKey)) {
@@ -341,7 +341,7 @@ public final class Agents {
 
   /** The route with this name, unless it has gone for good or was never ours. */
   public @Nullable Route route(long name) {
-    return byId.get(name & ~Carrier.RELAYED);
+    return name == Carrier.ANY_ROUTE ? null : byId.get(name & ~Carrier.RELAYED);
   }
 
   /**
@@ -397,7 +397,7 @@ public final class Agents {
       List<Route> routes, long hostKey, NoticeApplication application, int attempt) {
     Route best = null;
     for (int i = 0; i < routes.size(); i++) {
-      Route route = routes.get((attempt + i) % routes.size());
+      Route route = routes.get(attempt == 0 ? i : (attempt + i) % routes.size());
       if (route.isUsable()
           && route.mayLeadTo(hostKey, application)
           && (best == null || route.doubt(hostKey) < best.doubt(hostKey))) {

@@ -38,6 +38,7 @@ public record EntryTimes(
   private static final int FLAGS = Long.BYTES;
   private static final int DISTANCES = FLAGS + 1;
   private static final int DISTANCE_BITS = 24;
+  private static final int BYTES = DISTANCES + 3 * DISTANCE_BITS / Byte.SIZE;
 
   /** A distance's lowest bit says that it counts in these steps. */
   private static final int COARSE_STEP = 1 << 10;
@@ -51,18 +52,22 @@ public record EntryTimes(
 
   /** Fills in an entry's times, and returns the level of the release that ordered it, up to 6. */
   public static Level read(Decoder in, Applying entry) {
-    entry.arrivalIndex = in.getLong();
-    int flags = in.getByte();
+    byte[] bytes = in.array();
+    int at = in.position();
+    skipReserved(in); // The times of earlier formats are longer.
+    entry.arrivalIndex = getLong(bytes, at);
+    int flags = bytes[at + FLAGS] & 0xff;
     entry.stale = (flags & STALE) != 0;
     entry.servingSites = flags >>> SITES_SHIFT;
     if ((flags & FORMAT_5) == 0) {
+      in.rewind(at + DISTANCES);
       entry.retransmissionIndex = in.getLong();
       entry.quietIndex = in.getLong();
       entry.expiredIndex = NOTHING_EXPIRES;
       return (flags & GUARDS_REPORTS) != 0 ? Level.V4 : Level.V3;
     }
-    long distances = in.getLong();
-    int expired = (int) (distances >>> 2 * DISTANCE_BITS) | in.getByte() << Short.SIZE;
+    long distances = getLong(bytes, at + DISTANCES);
+    int expired = (int) (getLong(bytes, at + DISTANCES + 1) >>> Long.SIZE - DISTANCE_BITS);
     entry.retransmissionIndex = indexBelow(entry.arrivalIndex, (int) distances);
     entry.quietIndex = indexBelow(entry.arrivalIndex, (int) (distances >>> DISTANCE_BITS));
     entry.expiredIndex = indexBelow(entry.arrivalIndex, expired);
@@ -71,18 +76,27 @@ public record EntryTimes(
 
   /** Passes what {@link #reserve} wrote. */
   public static void skipReserved(Decoder in) {
-    in.skip(DISTANCES + 3 * DISTANCE_BITS / Byte.SIZE);
+    in.skip(BYTES);
   }
 
   /** Passes the times of an entry of the log. */
   public static void skip(Decoder in) {
-    in.skip(FLAGS);
-    in.skip((in.getByte() & FORMAT_5) != 0 ? 3 * DISTANCE_BITS / Byte.SIZE : 2 * Long.BYTES);
+    int at = in.position();
+    skipReserved(in);
+    if ((in.array()[at + FLAGS] & FORMAT_5) == 0) {
+      in.skip(DISTANCES + 2 * Long.BYTES - BYTES);
+    }
   }
 
   /** Makes the room at the head of a command, with what its proposer knows. */
   public static Encoder reserve(Encoder out, long arrivalIndex, long sentIndex) {
-    return out.putLong(arrivalIndex).putByte(0).putLong(sentIndex).putByte(0);
+    int at = out.claim(BYTES);
+    byte[] bytes = out.array();
+    putLong(bytes, at, arrivalIndex);
+    bytes[at + FLAGS] = 0;
+    putLong(bytes, at + DISTANCES, sentIndex);
+    bytes[at + BYTES - 1] = 0;
+    return out;
   }
 
   /** Fills the room at the head of a command. Its proposer may have known its age better. */
@@ -146,7 +160,7 @@ public record EntryTimes(
   /** Reads the distance in the low bits of {@code bits}. */
   private static long indexBelow(long arrivalIndex, int bits) {
     int coded = bits << Integer.SIZE - DISTANCE_BITS >> Integer.SIZE - DISTANCE_BITS;
-    long distance = (long) (coded >> 1) * ((coded & 1) == 0 ? 1 : COARSE_STEP);
+    long distance = (coded & 1) == 0 ? coded >> 1 : (long) (coded >> 1) * COARSE_STEP;
     return coded == FROM_THE_START ? 0 : Math.max(0, arrivalIndex - distance);
   }
 }

@@ -3,11 +3,12 @@ package io.kestrel.state.entry;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.LittleEndian;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.CopyOutcome;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.IntArrayList;
 
 /**
  * One replica's batch: how its copies of notices ended, and the notices that it would send next.
@@ -36,21 +37,27 @@ public final class Settlement implements Encodable {
   public final List<Claim> claims = new ArrayList<>(0);
 
   /** The low bits of a copy's id, then its outcome. */
-  private final IntArrayList ends;
+  private int[] ends;
+
+  private int endCount;
 
   public Settlement(int expectedEnds) {
-    ends = new IntArrayList(expectedEnds, IntArrayList.DEFAULT_NULL_VALUE);
+    ends = new int[expectedEnds];
   }
 
   public static Settlement decode(Decoder in) {
-    int count = (int) in.getVarLong();
-    Settlement settlement = new Settlement(Math.clamp(count, 0, in.remaining()));
+    int count = Math.clamp(in.getVarLong(), 0, Integer.MAX_VALUE / Integer.BYTES);
+    byte[] bytes = in.array();
+    int at = in.position();
+    in.skip(count * Integer.BYTES);
+    Settlement settlement = new Settlement(count);
+    settlement.endCount = count;
     for (int i = 0; i < count; i++) {
-      int end = in.getInt();
+      int end = LittleEndian.getInt(bytes, at + i * Integer.BYTES);
       if ((end & (1 << OUTCOME_BITS) - 1) >= OUTCOMES.length) {
         throw MalformedException.unknown("outcome", end);
       }
-      settlement.ends.addInt(end);
+      settlement.ends[i] = end;
     }
     for (long left = in.getVarLong(); left > 0; left--) {
       settlement.claims.add(Claim.decode(in));
@@ -59,27 +66,30 @@ public final class Settlement implements Encodable {
   }
 
   public void addEnd(long copyId, CopyOutcome outcome) {
-    ends.addInt((int) copyId << OUTCOME_BITS | outcome.ordinal());
+    if (endCount == ends.length) {
+      ends = Arrays.copyOf(ends, 2 * endCount + 1);
+    }
+    ends[endCount++] = (int) copyId << OUTCOME_BITS | outcome.ordinal();
   }
 
   public int ends() {
-    return ends.size();
+    return endCount;
   }
 
   /** The highest id up to {@code lastId} that has the bits which were kept. */
   public long copyId(int place, long lastId) {
-    return lastId - (lastId - (ends.getInt(place) >>> OUTCOME_BITS) & ID_MASK);
+    return lastId - (lastId - (ends[place] >>> OUTCOME_BITS) & ID_MASK);
   }
 
   public CopyOutcome outcome(int place) {
-    return OUTCOMES[ends.getInt(place) & (1 << OUTCOME_BITS) - 1];
+    return OUTCOMES[ends[place] & (1 << OUTCOME_BITS) - 1];
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putVarLong(ends.size());
-    for (int i = 0; i < ends.size(); i++) {
-      out.putInt(ends.getInt(i));
+    int at = out.putVarLong(endCount).claim(endCount * Integer.BYTES);
+    for (int i = 0; i < endCount; i++) {
+      LittleEndian.putInt(out.array(), at + i * Integer.BYTES, ends[i]);
     }
     out.putVarLong(claims.size());
     for (int i = 0; i < claims.size(); i++) {

@@ -2,6 +2,8 @@ package io.kestrel.state.entry;
 
 import static io.kestrel.codec.LittleEndian.getInt;
 import static io.kestrel.codec.LittleEndian.getLong;
+import static io.kestrel.codec.LittleEndian.putInt;
+import static io.kestrel.codec.LittleEndian.putLong;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
@@ -91,10 +93,23 @@ public final class UlrEntry {
   }
 
   public Encoder write(Encoder out, Level level) {
-    out.putByte(has(UpdateLocation.NO_ATTACH) ? NO_ATTACH_TAG : ATTACH_TAG).putByte(site);
-    out.putLong(imsi).putLong(mmeFingerprint).putLong(requestKey).putLong(route);
-    out.putByte(marks(retransmitted, flags, level)).putInt(ratRestriction).putByte(flags);
-    return level.atLeast(Level.V7) ? out.putLong(device).putLong(visit) : out;
+    boolean hasActivity = level.atLeast(Level.V7);
+    int at = out.claim(hasActivity ? BYTES : DEVICE);
+    byte[] bytes = out.array();
+    bytes[at] = (byte) (has(UpdateLocation.NO_ATTACH) ? NO_ATTACH_TAG : ATTACH_TAG);
+    bytes[at + SITE] = (byte) site;
+    putLong(bytes, at + IMSI, imsi);
+    putLong(bytes, at + MME, mmeFingerprint);
+    putLong(bytes, at + REQUEST_KEY, requestKey);
+    putLong(bytes, at + ROUTE, route);
+    bytes[at + MARKS] = (byte) marks(retransmitted, flags, level);
+    putInt(bytes, at + RAT_RESTRICTION, ratRestriction);
+    bytes[at + FLAGS] = (byte) flags;
+    if (hasActivity) {
+      putLong(bytes, at + DEVICE, device);
+      putLong(bytes, at + VISIT, visit);
+    }
+    return out;
   }
 
   public static int marks(boolean retransmitted, int flags, Level level) {

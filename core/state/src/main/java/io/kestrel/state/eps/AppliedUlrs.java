@@ -51,8 +51,8 @@ public final class AppliedUlrs {
 
   /** An agent repeats a call whose link fails, and the other copy may have been forgotten. */
   boolean isUncheckable(int row, Applying entry) {
-    return state.subscribers.forgottenIndex(row) > entry.arrivalIndex()
-        && (!entry.since(V6) || earlier.lostIndex() > entry.arrivalIndex());
+    return (!entry.since(V6) || earlier.lostIndex() > entry.arrivalIndex())
+        && state.subscribers.forgottenIndex(row) > entry.arrivalIndex();
   }
 
   /** Call it before the row remembers another ULR. */

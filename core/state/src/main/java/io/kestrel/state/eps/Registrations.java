@@ -39,6 +39,11 @@ public final class Registrations {
     return state.mmes.holds(mmeFingerprint);
   }
 
+  /** See {@link Catalogue#expect}. */
+  public void expectUlrs(int soFar) {
+    state.mmes.expect(soFar);
+  }
+
   public boolean hasMme(long imsi) {
     int row = state.subscribers.find(imsi);
     return row != SubscriberTable.NO_ROW && mme(row) != null;
@@ -237,9 +242,9 @@ public final class Registrations {
         && !state.activities.hasVisit(row);
   }
 
-  /** Whether a ULR of the subscriber is remembered. An empty place has the key 0. */
+  /** Whether a ULR of the subscriber is remembered. */
   boolean hasRegistered(int row) {
-    return state.subscribers.requestAge(row, 0) != 0;
+    return !state.subscribers.isRequest(row, 0, 0);
   }
 
   public @Nullable ServingNode mme(int row) {

@@ -83,7 +83,9 @@ final class FreshCancels {
   }
 
   void expect(long imsi, Lookahead lookahead) {
-    lookahead.add(chains, chainOf(imsi));
+    if (copies.freshCount() > 0) {
+      lookahead.add(chains, chainOf(imsi));
+    }
   }
 
   /** The cancel as its row would have it. */

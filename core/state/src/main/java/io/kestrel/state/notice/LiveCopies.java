@@ -103,9 +103,16 @@ final class LiveCopies {
 
   /** The row of a copy's notice, or {@link NoticeTable#NONE} if that copy is not live. */
   int row(long id) {
-    return id < firstId || id >= endId
-        ? NoticeTable.NONE
-        : (int) (words[at(id) + ROW_AND_FLAGS] >>> FLAG_BITS);
+    return (int) (rowAndFlags(id) >>> FLAG_BITS);
+  }
+
+  /** Whether it is fresh, final, and nothing else. Its acceptance then ends its cancel. */
+  boolean isPlain(long id) {
+    return rowAndFlags(id) == ((long) FRESH << FLAG_BITS | FINAL);
+  }
+
+  private long rowAndFlags(long id) {
+    return id < firstId || id >= endId ? NoticeTable.NONE : words[at(id) + ROW_AND_FLAGS];
   }
 
   long carrier(long id) {
@@ -143,11 +150,18 @@ final class LiveCopies {
   }
 
   void remove(long id) {
-    freshCount -= isFresh(id) ? 1 : 0;
-    words[at(id) + ROW_AND_FLAGS] = 0;
-    while (!isEmpty() && row(firstId) == NoticeTable.NONE) {
-      firstId++;
+    int at = at(id) + ROW_AND_FLAGS;
+    freshCount -= words[at] >>> FLAG_BITS == FRESH ? 1 : 0;
+    words[at] = 0;
+    if (id == firstId) {
+      dropEnded();
     }
+  }
+
+  private void dropEnded() {
+    do {
+      firstId++;
+    } while (!isEmpty() && row(firstId) == NoticeTable.NONE);
     if (slots > USUAL_SLOTS && endId - firstId < slots / 8) {
       resize(slots / 2);
     }

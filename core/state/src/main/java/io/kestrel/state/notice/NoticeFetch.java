@@ -4,6 +4,7 @@ import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.store.Lookahead;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Brings the notices of a settlement into the processor's cache. Behind a relay, many a cancel gets
@@ -13,6 +14,7 @@ final class NoticeFetch {
   private final NoticeTable table;
   private final LiveCopies copies;
   private final Lookahead lookahead;
+  private final LongArrayList ids = new LongArrayList();
 
   NoticeFetch(NoticeTable table, LiveCopies copies, Lookahead lookahead) {
     this.table = table;
@@ -20,23 +22,30 @@ final class NoticeFetch {
     this.lookahead = lookahead;
   }
 
-  /** Each step reads what the last has fetched. */
+  /**
+   * Each step reads what the last has fetched. A plain copy nearly always ends without the table.
+   */
   void forSettling(Settlement batch, long lastId) {
+    ids.clear();
     for (int i = 0; i < batch.ends(); i++) {
       long id = batch.copyId(i, lastId);
-      int row = rowToEnd(id);
+      if (!copies.isPlain(id)) {
+        ids.addLong(id);
+      }
+    }
+    for (int i = 0; i < ids.size(); i++) {
+      int row = copies.row(ids.getLong(i));
       if (row == LiveCopies.FRESH) {
-        table.fresh.expectSlot(id, lookahead);
+        table.fresh.expectSlot(ids.getLong(i), lookahead);
       } else if (row != NONE) {
         table.expectRow(row, lookahead);
       }
     }
     lookahead.fetch();
-    for (int i = 0; i < batch.ends(); i++) {
-      long id = batch.copyId(i, lastId);
-      int row = rowToEnd(id);
+    for (int i = 0; i < ids.size(); i++) {
+      int row = copies.row(ids.getLong(i));
       if (row != NONE) {
-        long imsi = row == LiveCopies.FRESH ? table.fresh.imsi(id) : table.imsi(row);
+        long imsi = row == LiveCopies.FRESH ? table.fresh.imsi(ids.getLong(i)) : table.imsi(row);
         table.expectBucket(imsi, lookahead);
       }
     }
@@ -44,11 +53,5 @@ final class NoticeFetch {
       table.expectBucket(batch.claims.get(i).imsi(), lookahead);
     }
     lookahead.fetch();
-  }
-
-  /** The final copy of a fresh cancel nearly always ends without the table. */
-  private int rowToEnd(long id) {
-    int row = copies.row(id);
-    return row == LiveCopies.FRESH && copies.flags(id) == LiveCopies.FINAL ? NONE : row;
   }
 }

@@ -51,6 +51,7 @@ public final class NoticeTable {
   private static final int OVERDUE = 1 << 12;
   private static final int PURGED = 1 << 13;
   private static final int LEAST_PLACES = 64;
+  private static final int WORD_SHIFT = 6;
 
   /** A table that has grown past this gives its memory back when it is empty. */
   private static final int USUAL_PLACES = 4096;
@@ -75,6 +76,11 @@ public final class NoticeTable {
    * row.
    */
   private long[] buckets = new long[LEAST_PLACES];
+
+  /**
+   * A bit for each bucket that has rows. Unlike the buckets, these stay in the processor's cache.
+   */
+  private long[] filled = new long[LEAST_PLACES / Long.SIZE];
 
   /** Kept here, since the array's length lies in another cache line than most of its buckets. */
   private int bucketMask = LEAST_PLACES - 1;
@@ -239,14 +245,22 @@ public final class NoticeTable {
   }
 
   private int firstWithoutFresh(long imsi) {
-    long bucket = size == 0 ? 0 : buckets[bucketOf(imsi)];
+    long bucket = mayHaveRows(imsi) ? buckets[bucketOf(imsi)] : 0;
     return bucket == 0 || (bucket & bitOf(imsi)) == 0 ? NONE : seek((int) bucket, imsi);
+  }
+
+  private boolean mayHaveRows(long imsi) {
+    if (size == 0) {
+      return false;
+    }
+    int bucket = bucketOf(imsi);
+    return (filled[bucket >>> WORD_SHIFT] & 1L << bucket) != 0;
   }
 
   /** Adds what a ULR reads here. */
   public void expect(long imsi, Lookahead lookahead) {
     fresh.expect(imsi, lookahead);
-    if (size > 0) {
+    if (mayHaveRows(imsi)) {
       expectBucket(imsi, lookahead);
     }
   }
@@ -469,8 +483,11 @@ public final class NoticeTable {
     clearDebt(row);
     int bucket = bucketOf(imsi(row));
     int before = (int) buckets[bucket];
-    if (before == row) {
-      buckets[bucket] = next(row) == NONE ? 0 : buckets[bucket] - row + next(row);
+    if (before == row && next(row) == NONE) {
+      buckets[bucket] = 0;
+      filled[bucket >>> WORD_SHIFT] &= ~(1L << bucket);
+    } else if (before == row) {
+      buckets[bucket] += next(row) - row;
     } else {
       while (next(before) != row) {
         before = next(before);
@@ -513,6 +530,7 @@ public final class NoticeTable {
   private void resize(int count) {
     buckets = new long[Math.max(count, Math.min(BUCKETS_A_PLACE * count, MOST_SPARSE_BUCKETS))];
     bucketMask = buckets.length - 1;
+    filled = new long[buckets.length / Long.SIZE];
     targets = Arrays.copyOf(targets, count + 1);
     free = new int[count];
     freeRows = 0;
@@ -523,6 +541,7 @@ public final class NoticeTable {
     int first = (int) buckets[bucket];
     rows.putInt(row, NEXT, first);
     buckets[bucket] = (buckets[bucket] - first + row) | bitOf(imsi(row));
+    filled[bucket >>> WORD_SHIFT] |= 1L << bucket;
   }
 
   private int next(int row) {

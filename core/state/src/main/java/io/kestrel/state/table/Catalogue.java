@@ -25,6 +25,9 @@ public final class Catalogue<T extends Encodable> {
   public static final int NONE = 0;
   public static final int ID_BITS = 14;
 
+  private static final int IDS_A_LINE = 16;
+  private static final int IDS_A_LOOK_UP = 4 * IDS_A_LINE;
+
   private final int capacity;
   private final ToLongFunction<T> fingerprint;
   private final UnaryOperator<T> share;
@@ -37,6 +40,10 @@ public final class Catalogue<T extends Encodable> {
 
   private int size;
   private int heldValues;
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
 
   /** Values with one 64-bit fingerprint count as one. {@code share} gives the copy to keep. */
   public Catalogue(
@@ -51,6 +58,20 @@ public final class Catalogue<T extends Encodable> {
   @SuppressWarnings("unchecked")
   public T get(int id) {
     return (T) Objects.requireNonNull(values[id]);
+  }
+
+  /**
+   * So many look-ups in a row are about to come. Once they would miss the cache for a good part of
+   * its arrays, it reads those through, which is several times faster for each line.
+   */
+  public void expect(int lookUps) {
+    if (lookUps == 1 + size / IDS_A_LOOK_UP) {
+      int sum = ids.fetch();
+      for (int id = 0; id <= size; id += IDS_A_LINE) {
+        sum += holders[id] + (values[id] == null ? 0 : 1);
+      }
+      fetched = sum;
+    }
   }
 
   public boolean holds(long wanted) {

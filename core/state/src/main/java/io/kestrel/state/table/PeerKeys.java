@@ -13,6 +13,7 @@ public final class PeerKeys {
   static final int MAX_NUMBERED = 8192;
 
   private static final int UNNUMBERED = -1;
+  private static final int IDS_A_LINE = 32;
 
   private final Long2LongHashMap numbers = new Long2LongHashMap(UNNUMBERED);
 
@@ -45,6 +46,15 @@ public final class PeerKeys {
         return (int) others.get(key);
       }
       return number < byNumber.length ? byNumber[number] : 0;
+    }
+
+    /** Reads each cache line of the numbered keys' ids, and returns a sum that means nothing. */
+    int fetch() {
+      int sum = 0;
+      for (int number = 0; number < byNumber.length; number += IDS_A_LINE) {
+        sum += byNumber[number];
+      }
+      return sum;
     }
 
     public void put(long key, int id) {

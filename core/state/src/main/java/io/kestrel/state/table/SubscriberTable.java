@@ -294,7 +294,9 @@ public final class SubscriberTable {
       if (index.isVacant(row)) {
         vacant.set(row);
       }
-      count(row, 1);
+      if (mme(row) != Catalogue.NONE) {
+        count(rows.get(row, FLAGS), 1);
+      }
     }
   }
 
@@ -306,11 +308,11 @@ public final class SubscriberTable {
     return roaming;
   }
 
-  /** A change of the flags or the MME takes the row out of the counts first, and puts it back. */
-  private void count(int row, int sign) {
-    if (mme(row) != Catalogue.NONE && !has(row, Flag.PURGED)) {
+  /** Adds a row that has an MME to the counts, or takes it out. */
+  private void count(long flags, int sign) {
+    if ((flags & 1 << Flag.PURGED.ordinal()) == 0) {
       attached += sign;
-      roaming += has(row, Flag.ROAMING) ? sign : 0;
+      roaming += (flags & 1 << Flag.ROAMING.ordinal()) != 0 ? sign : 0;
     }
   }
 
@@ -408,10 +410,18 @@ public final class SubscriberTable {
   }
 
   public void set(int row, Flag flag, boolean value) {
-    long others = rows.get(row, FLAGS) & ~(1 << flag.ordinal());
-    count(row, -1);
-    rows.put(row, FLAGS, value ? others | 1 << flag.ordinal() : others);
-    count(row, 1);
+    long word = rows.getLong(row, 0);
+    long others = FLAGS.in(word) & ~(1 << flag.ordinal());
+    setFirstLong(row, FLAGS.into(word, value ? others | 1 << flag.ordinal() : others));
+  }
+
+  private void setFirstLong(int row, long word) {
+    long formerFlags = rows.get(row, FLAGS);
+    if (formerFlags != FLAGS.in(word) && mme(row) != Catalogue.NONE) {
+      count(formerFlags, -1);
+      count(FLAGS.in(word), 1);
+    }
+    rows.putLong(row, 0, word);
   }
 
   public int profile(int row) {
@@ -464,9 +474,10 @@ public final class SubscriberTable {
   }
 
   public void setMme(int row, int id) {
-    count(row, -1);
+    if ((mme(row) == Catalogue.NONE) != (id == Catalogue.NONE)) {
+      count(rows.get(row, FLAGS), id == Catalogue.NONE ? -1 : 1);
+    }
     rows.put(row, MME, id);
-    count(row, 1);
     onRegistrationChanged(row);
   }
 
@@ -480,9 +491,7 @@ public final class SubscriberTable {
     long kept = FLAGS.in(word) & ~(1 << Flag.PURGED.ordinal() | 1 << Flag.ROAMING.ordinal());
     word = FLAGS.into(word, abroad ? kept | 1 << Flag.ROAMING.ordinal() : kept);
     word = MISSING_FEATURES.into(word, missingFeatures);
-    count(row, -1);
-    rows.putLong(row, 0, SMS_DENIED.into(word, smsDenied ? 1 : 0));
-    count(row, 1);
+    setFirstLong(row, SMS_DENIED.into(word, smsDenied ? 1 : 0));
   }
 
   /** Whether the last ULR surely left its mark of roaming, and its MME's way with bars. */
@@ -536,20 +545,25 @@ public final class SubscriberTable {
 
   /** How many ULRs have come after this one, or -1 if it is not remembered. */
   public int requestAge(int row, long requestKey) {
-    for (int at = REQUESTS; at < ROW_BYTES; at += Long.BYTES) {
-      if (((rows.getLong(row, at) ^ requestKey) & ~INDEX_MASK) == 0) {
-        return (at - REQUESTS) / Long.BYTES;
-      }
+    if (isRequest(row, 0, requestKey)) {
+      return 0;
     }
-    return -1;
+    return isRequest(row, 1, requestKey) ? 1 : isRequest(row, 2, requestKey) ? 2 : -1;
+  }
+
+  /** Whether this is the key of the ULR of this age. An empty place has the key 0. */
+  public boolean isRequest(int row, int age, long requestKey) {
+    return storedPart(request(row, age) ^ requestKey) == 0;
+  }
+
+  private long request(int row, int age) {
+    return rows.getLong(row, REQUESTS + age * Long.BYTES);
   }
 
   /** The ULR of this age was applied no later than this entry. */
   public long requestIndex(int row, int age) {
     long last = registeredIndex(row);
-    return age == 0
-        ? last
-        : last - (last - rows.getLong(row, REQUESTS + (age - 1) * Long.BYTES) & INDEX_MASK);
+    return age == 0 ? last : last - (last - request(row, age - 1) & INDEX_MASK);
   }
 
   /** No ULR that has been forgotten was applied after this entry. */
@@ -568,9 +582,8 @@ public final class SubscriberTable {
 
   /** Call it before the registration's index is set. */
   public void rememberRequest(int row, long requestKey) {
-    for (int at = ROW_BYTES - Long.BYTES; at > REQUESTS; at -= Long.BYTES) {
-      rows.putLong(row, at, rows.getLong(row, at - Long.BYTES));
-    }
+    rows.putLong(row, REQUESTS + 2 * Long.BYTES, request(row, 1));
+    rows.putLong(row, REQUESTS + Long.BYTES, request(row, 0));
     rows.putLong(row, REQUESTS, requestKey & ~INDEX_MASK | registeredIndex(row) & INDEX_MASK);
   }
 
