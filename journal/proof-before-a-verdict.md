@@ -44,4 +44,4 @@ A waiver used to be refused while a partition had an owner. A halted partition n
 
 ## Entries that 0.9.0 has kept
 
-They may have been acknowledged, so `--discard` applies them, and drops only one that is refused. We tried a flag, `--accept-loss`, and took it out again: it would be asked of every discard, though no entry of level 10 needs it.
+They may have been acknowledged. At first `--discard` therefore applied them, [a deletion too](bugs/discard-carries-out-a-deletion.md). We tried a flag, `--accept-loss`, and took it out again: it would be asked of every discard, though no entry of level 10 needs it.

@@ -237,9 +237,7 @@ public final class Quarantine implements Withholding {
     Answer dropped = null;
     if (next != null) {
       Command kept = Entries.peek(new Decoder(next), times);
-      // What level 9 has kept may have been acknowledged, so only a refusal can drop it.
-      if (!order.discards()
-          || (entry.since(Level.V10) ? !isOfLevel10(new Decoder(next)) : handsOutSeqs(kept))) {
+      if (!order.discards() || (!isOfLevel10(new Decoder(next)) && mayBeReliedOn(kept, entry))) {
         entry.standFor(times, kept.site());
         Answer answer = apply.apply(pastLostHistory(kept, epochs));
         boolean refused = !order.discards() && isLostBy(answer, kept);
@@ -318,10 +316,14 @@ public final class Quarantine implements Withholding {
     return (int) cases.stream().filter(Case::isOfAReading).count();
   }
 
-  /** A site that has been lost since may have applied it, and issued them. */
-  private static boolean handsOutSeqs(Command command) {
+  /**
+   * Level 9 set entries aside without proof, so a site may have applied this one. The operator can
+   * repeat a write, but cannot take back its SEQs, or the other SIM's half of a swap.
+   */
+  private static boolean mayBeReliedOn(Command command, Applying entry) {
     return command instanceof Command.RaiseOffset
         || command instanceof Command.Walk
-        || command instanceof Command.Call(int _, ImsRequest.Challenge _);
+        || command instanceof Command.Call(int _, ImsRequest.Challenge _)
+        || (command instanceof Command.Call(int _, Provision.Swap _) && entry.since(Level.V10));
   }
 }

@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Provision;
 import io.kestrel.state.entry.Command;
-import io.kestrel.testing.FailsOnlyWith;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The operator discards an entry that was set aside. */
 class DiscardedEntriesTest {
@@ -18,10 +16,6 @@ class DiscardedEntriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/proof-before-a-verdict.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the subscribers after the discard]")
   void norDoesOneOfLevel9() {
     assertTheSubscriberOutlastsADeletionOf(Level.V9);
   }
