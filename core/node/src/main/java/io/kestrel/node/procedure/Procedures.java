@@ -610,12 +610,8 @@ public final class Procedures {
         || context.nanosSince(appliedNanos) >= context.timings.electionNanos();
   }
 
-  /** Only a current copy can tell that a new follower's position is of this history. */
+  /** Only a current copy can tell that a report is known, or is not of this history. */
   private void cover(Maintenance.Cover report, long arrivedNanos, Consumer<Answer> reply) {
-    if (!log.state().subscribers.coverage.isNews(report)) {
-      reply.accept(Answer.DONE);
-      return;
-    }
     if (feed.isNews(report)) {
       change(report, arrivedNanos, reply); // A card may be waiting.
       return;

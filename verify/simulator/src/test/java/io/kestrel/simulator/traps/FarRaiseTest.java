@@ -71,6 +71,19 @@ class FarRaiseTest {
   }
 
   @Test
+  void aSiteThatHasMissedAFollowersEndDoesNotSayThatItIsEnrolled() {
+    Story.tell(s -> {
+      var report = new Maintenance.Cover(0, 1, new Follower(s, 1).stop().position);
+      s.succeed(s.operator.call(B, report));
+      s.network.isolate(B);
+      s.run(2000);
+      s.succeed(s.operator.call(A, new Maintenance.EndCover(0, 1)));
+      s.assertFails(s.operator.call(B, report));
+      s.network.heal();
+    });
+  }
+
+  @Test
   void aHandOverWaitsForThatCard() {
     Story.tell(
         2,
