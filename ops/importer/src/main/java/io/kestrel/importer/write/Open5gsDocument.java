@@ -8,7 +8,6 @@ import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Slices;
 import io.kestrel.protocol.StaticAddress;
 import java.util.List;
 
@@ -37,14 +36,26 @@ final class Open5gsDocument {
         .putObject("sqn")
         .put("$numberLong", Long.toString(requireNonNull(row.sqn())));
     putRates(document, profile.uplinkBitsPerSecond(), profile.downlinkBitsPerSecond());
-    String[] sstAndSd = Slices.of(profile).getFirst().split("-", 2);
-    ObjectNode slice =
-        document.putArray("slice").addObject().put("sst", Integer.parseInt(sstAndSd[0]));
+    ArrayNode slices = document.putArray("slice");
+    RowWriter.open5gsSlices(profile)
+        .forEach((name, apns) -> putSlice(slices.addObject(), name, apns, addresses));
+    return document
+        .put("access_restriction_data", profile.accessRestrictions())
+        .put("subscriber_status", requireNonNull(row.barred()) ? 1 : 0)
+        .put("operator_determined_barring", requireNonNull(row.barred()) ? 1 : 0)
+        .put("network_access_mode", profile.sms() ? 0 : 2)
+        .put("subscribed_rau_tau_timer", profile.periodicUpdateSeconds() / 60);
+  }
+
+  private static void putSlice(
+      ObjectNode slice, String name, List<Apn> apns, List<StaticAddress> addresses) {
+    String[] sstAndSd = name.split("-", 2);
+    slice.put("sst", Integer.parseInt(sstAndSd[0]));
     if (sstAndSd.length > 1) {
       slice.put("sd", sstAndSd[1]);
     }
     ArrayNode sessions = slice.put("default_indicator", true).putArray("session");
-    for (Apn apn : profile.apns().stream().limit(RowWriter.OPEN5GS_SESSIONS).toList()) {
+    for (Apn apn : apns) {
       ObjectNode session =
           sessions
               .addObject()
@@ -64,12 +75,6 @@ final class Open5gsDocument {
         }
       }
     }
-    return document
-        .put("access_restriction_data", profile.accessRestrictions())
-        .put("subscriber_status", requireNonNull(row.barred()) ? 1 : 0)
-        .put("operator_determined_barring", requireNonNull(row.barred()) ? 1 : 0)
-        .put("network_access_mode", profile.sms() ? 0 : 2)
-        .put("subscribed_rau_tau_timer", profile.periodicUpdateSeconds() / 60);
   }
 
   private static void putRates(ObjectNode parent, long uplink, long downlink) {

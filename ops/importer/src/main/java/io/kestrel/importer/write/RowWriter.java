@@ -10,6 +10,8 @@ import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Slices;
+import java.util.LinkedHashMap;
 import io.kestrel.protocol.StaticAddress;
 import java.io.IOException;
 import java.io.Writer;
@@ -116,6 +118,24 @@ public final class RowWriter {
           case OPEN5GS -> Open5gsDocument.of(row, k, opc, profile(row), addresses).toString();
         });
     out.write('\n');
+  }
+
+  /**
+   * The APNs of each slice. Open5GS's HSS gives an MME those of the first, so that has them all. A
+   * further slice with none is left out.
+   */
+  public static Map<String, List<Apn>> open5gsSlices(Profile profile) {
+    List<Apn> apns = profile.apns().stream().limit(OPEN5GS_SESSIONS).toList();
+    Map<String, List<Apn>> slices = new LinkedHashMap<>();
+    for (String slice : Slices.of(profile)) {
+      List<Apn> own = apns.stream().filter(apn -> Slices.of(profile, apn).contains(slice)).toList();
+      if (slices.isEmpty()) {
+        slices.put(slice, apns);
+      } else if (!own.isEmpty()) {
+        slices.put(slice, own);
+      }
+    }
+    return slices;
   }
 
   /** Takes a row that another writer of this format has written. */

@@ -7,6 +7,9 @@ import io.kestrel.api.ImsDataSpec;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.Format;
 import io.kestrel.importer.write.RowWriter;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Slices;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
@@ -35,6 +38,8 @@ final class ExportLosses {
         "more than "
             + RowWriter.OPEN5GS_SESSIONS
             + " APNs: %,d subscribers are in the file with only their first ones."),
+    SLICES(
+        "an APN outside the first slice, or a slice without APNs: %,d subscribers are in the file with every APN in their first slice too, and without any empty slice."),
     TARIFF(
         "some fields of the tariffs of %,d subscribers. A csv export and 'hss catalogue export' hold all of them."),
     DEFAULT_PROFILE(
@@ -84,6 +89,7 @@ final class ExportLosses {
     note(Loss.ROAMING, !profile.roamingRule().equals("true"));
     if (format == Format.OPEN5GS) {
       note(Loss.SESSIONS, profile.apns().size() > RowWriter.OPEN5GS_SESSIONS);
+      note(Loss.SLICES, !slicesFit(profile));
     } else {
       note(Loss.BAR, Boolean.TRUE.equals(row.barred()));
       note(Loss.NO_APN, active && profile.apns().isEmpty());
@@ -104,14 +110,50 @@ final class ExportLosses {
         .toList();
   }
 
-  /** Roaming has a count of its own. */
+  private static boolean slicesFit(Profile profile) {
+    Map<String, List<Apn>> written = RowWriter.open5gsSlices(profile);
+    String first = Slices.of(profile).getFirst();
+    return written.size() == Slices.of(profile).size()
+        && requireNonNull(written.get(first)).stream()
+            .allMatch(apn -> Slices.of(profile, apn).contains(first));
+  }
+
+  /** Roaming has a count of its own, and so have Open5GS's slices. */
   private boolean fits(Profile profile) throws IOException {
     Boolean fits = fitting.get(profile);
     if (fits == null) {
-      fits = FormatView.of(format, profile.withRoaming("true"), null).wholeProfile();
+      Profile rest = format == Format.OPEN5GS ? withoutSlices(profile) : profile;
+      fits = FormatView.of(format, rest.withRoaming("true"), null).wholeProfile();
       fitting.put(profile, fits);
     }
     return fits;
+  }
+
+  private static Profile withoutSlices(Profile p) {
+    return new Profile(
+        p.name(),
+        p.uplinkBitsPerSecond(),
+        p.downlinkBitsPerSecond(),
+        p.accessRestrictions(),
+        p.roaming(),
+        p.sms(),
+        p.periodicUpdateSeconds(),
+        p.apns().stream().map(ExportLosses::withoutSlices).toList(),
+        p.attributes().without(Attribute.SLICES));
+  }
+
+  private static Apn withoutSlices(Apn apn) {
+    return new Apn(
+        apn.contextId(),
+        apn.name(),
+        apn.pdnType(),
+        apn.qci(),
+        apn.priorityLevel(),
+        apn.mayPreempt(),
+        apn.preemptable(),
+        apn.uplinkBitsPerSecond(),
+        apn.downlinkBitsPerSecond(),
+        apn.attributes().without(Attribute.SLICES));
   }
 
   private void note(Loss loss, boolean applies) {

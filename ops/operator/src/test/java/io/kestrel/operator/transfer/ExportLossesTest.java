@@ -10,7 +10,6 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.Format;
 import io.kestrel.importer.write.RowWriter;
 import io.kestrel.protocol.Profile;
-import io.kestrel.testing.FailsOnlyWith;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportLossesTest {
   private static final String FIVE_APNS =
@@ -49,6 +47,7 @@ class ExportLossesTest {
         "'apns':[{'name':'corp'}] || VENDOR SRSRAN | tariffs",
         "'apns':[{'name':'internet','pdnType':'non-ip'}] || VENDOR SRSRAN OPEN5GS | tariffs",
         "'apns':[{'name':'internet','pdnType':'ipv4-or-ipv6'}] || VENDOR SRSRAN OPEN5GS | tariffs",
+        "'slices':['2','3'] || VENDOR SRSRAN | tariffs",
         FIVE_APNS + " || VENDOR SRSRAN OPEN5GS | tariffs"
       })
   void eachLossIsCounted(String tariff, String own, String losers, String what) throws IOException {
@@ -98,12 +97,26 @@ class ExportLossesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the exported slices]")
   void andBothOfTwo() throws IOException {
     assertThat(slicesForOpen5gs("'slices':['2','3']"))
         .as("the exported slices")
         .containsExactly(2, 3);
+  }
+
+  /** An MME is given only the first slice's. */
+  @Test
+  void aFurtherSliceHasOnlyItsOwnApns() throws IOException {
+    String tariff =
+        "'slices':['1','2','3'],'apns':[{'name':'a','slices':['1']},{'name':'b','slices':['2']}]";
+    List<Profile> catalogue = List.of(profile("gold", tariff));
+    var text = new StringWriter();
+    new RowWriter(Format.OPEN5GS, text, catalogue, 1, Optional.empty()).write(row("gold", null));
+    assertThat(Json.MAPPER.readTree(text.toString()).path("slice"))
+        .map(slice -> slice.findValuesAsText("name"))
+        .containsExactly(List.of("a", "b"), List.of("b"));
+    var losses = new ExportLosses(Format.OPEN5GS, catalogue);
+    losses.count(row("gold", null));
+    assertThat(losses.warnings()).singleElement().asString().contains("outside the first slice");
   }
 
   private static List<Integer> slicesForOpen5gs(String tariff) throws IOException {
