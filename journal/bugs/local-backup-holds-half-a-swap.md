@@ -25,7 +25,7 @@ By the code, that data reaches only a local backup whose copy of the new SIM is 
 **Still open.**
 
 - A swap that has been pushed out was not mended until [level 10](pushed-out-swap-stays-half.md).
-- `hss export --local` takes the mended rows from the API after its listing. It only warns of a new SIM that the site lacks altogether, and of one whose node catches up meanwhile.
+- `hss export --local` takes the mended rows from the API after its listing. If the site lacks the new SIM altogether, the old one goes back into its swap there too, unless it has been deleted. It only warns of a SIM whose node catches up meanwhile.
 
 Both commands now ask what the copy lacks (`MissedSteps`), warn, and exit 1.
 A SIM that has missed three versions can hide a swap, but other writes raise versions too, so a warning can be needless.

@@ -17,6 +17,9 @@
 **What stays.** A deletion or a new use of the old SIM drops the service, and only the ring then has it. If that has moved on too, the stale new SIM is named, and the command exits 1.
 A swap that both of its partitions missed leaves no trace, so a SIM that has missed three versions is still named as doubtful.
 
+No backup could mend those cases, since no disk of that site has what is missing. Only keeping deleted subscribers' services could prevent the first.
+An export used to lose the number also if the site never had the new SIM. It now puts the old SIM back into its swap, as a backup does (`anExportLeavesTheNumberOnTheOldSim…`).
+
 **Cost.** By the layout, about 300 bytes a swap for good, up to 1.5 KB at the end of a long chain, and the old SIM's Sh data while that is stored. A local backup or export reads each SIM that was ever swapped once or twice more. We did not time that.
 
 **Test.** `TornCopyTest.aSwapIsMendedHoweverManyHaveFollowedIt` on real processes, `KeptSwapsTest`, and the planted bug `old-sim-keeps-no-service`.

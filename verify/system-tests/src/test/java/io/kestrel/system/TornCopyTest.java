@@ -81,6 +81,30 @@ class TornCopyTest {
     }
   }
 
+  @Test
+  void anExportLeavesTheNumberOnTheOldSimIfTheSiteNeverHadTheNewOne(@TempDir Path work)
+      throws Exception {
+    try (var lab = OperatedLab.ofTwoNodesASite(work.resolve("lab"), 1);
+        AdminClient api = lab.api()) {
+      api.bulk(IntStream.range(0, CHAINS).mapToObj(chain -> card(chain * SIMS)).iterator());
+      lab.ok("lab kill a-node2");
+      eachChain(chain -> {
+        int sim = chain * SIMS;
+        while (!succeeds(() -> api.put(imsi(sim + 1), card(sim + 1)))) {}
+        return swapOnce(api, sim);
+      });
+      lab.ok("lab kill b");
+      lab.ok("lab kill c");
+      lab.ok("lab start a-node2");
+
+      Path export = work.resolve("a.csv");
+      OperatedLab.await(
+          "the site can be read",
+          () -> lab.run("export --local", export).output().contains("may lack its half"));
+      assertThatEachNumberIsOnceIn(export);
+    }
+  }
+
   private static void assertThatEachNumberIsOnceIn(Path export) throws IOException {
     assertThat(Files.readAllLines(export))
         .map(line -> line.split(","))
@@ -121,12 +145,16 @@ class TornCopyTest {
   }
 
   private static int swapAlong(AdminClient api, int chain) {
-    for (int sim = chain * SIMS; sim + 1 < (chain + 1) * SIMS; ) {
-      String path = AdminClient.subscriberPath(imsi(sim)) + ":swap";
-      var swap = new Swap(imsi(sim + 1));
-      sim += succeeds(() -> api.call("POST", path, swap, JsonNode.class)) ? 1 : 0;
+    for (int sim = chain * SIMS; sim + 1 < (chain + 1) * SIMS; sim++) {
+      swapOnce(api, sim);
     }
     return chain;
+  }
+
+  private static int swapOnce(AdminClient api, int sim) {
+    String path = AdminClient.subscriberPath(imsi(sim)) + ":swap";
+    while (!succeeds(() -> api.call("POST", path, new Swap(imsi(sim + 1)), JsonNode.class))) {}
+    return sim;
   }
 
   private static boolean succeeds(Runnable call) {

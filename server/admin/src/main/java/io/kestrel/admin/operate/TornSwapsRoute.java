@@ -13,6 +13,8 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.SwapStep;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -52,11 +55,21 @@ public final class TornSwapsRoute {
 
   private static List<SubscriberView> mended(Cluster copy, HalfSwaps halves, Set<Long> sims) {
     SqnMark mark = copy.sqnMark();
-    return read(copy, sims.stream()).values().stream()
-        .filter(Answer.Found.class::isInstance)
-        .map(answer -> ((Answer.Found) answer).state())
-        .map(row -> mark.view(row.with(halves.mend(row)), copy.level()))
-        .toList();
+    List<SubscriberView> rows = new ArrayList<>();
+    for (Answer answer : read(copy, sims.stream()).values()) {
+      if (answer instanceof Answer.Found(SubscriberState row)) {
+        rows.add(mark.view(row.with(halves.mend(row)), copy.level()));
+      }
+    }
+    LongFunction<Answer> stored =
+        imsi -> copy.askAll(List.of(new Provision.Get(imsi, false, false))).getFirst();
+    for (Subscriber open : halves.reopened(stored, () -> new byte[0])) {
+      // A view has no keys, so it cannot bring back a SIM that was deleted.
+      if (stored.apply(open.imsi()) instanceof Answer.Found(SubscriberState row)) {
+        rows.add(mark.view(row.with(open), copy.level()));
+      }
+    }
+    return rows;
   }
 
   /** It has {@link SwapStep#FORGOTTEN} if some may be missing. */
