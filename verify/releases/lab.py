@@ -128,7 +128,7 @@ class Lab:
         wait_until("the agents are closed", lambda: self._restoring() == {True})
 
     def open(self) -> None:
-        self.hss("cluster open")
+        self.hss("cluster open --dir", self.folder)
         wait_until("the agents are open", lambda: self._restoring() == {False})
 
     def _restoring(self) -> set[bool]:

@@ -197,6 +197,7 @@ final class Routes {
     var id = new ClusterIdRoutes(cluster);
     http.get(ClusterId.PATH, id::get);
     http.post(ClusterId.UNDOS_PATH, id::countUndo);
+    http.post(ClusterId.RESTORED_PATH, id::countRestore);
     http.post("/v1/cluster/finalize", new FinalizeRoute(cluster)::post);
     http.post("/v1/partitions/{partition}/claims", new ClaimsRoute(cluster)::post);
     var replicas = new ReplicaRoutes(cluster);

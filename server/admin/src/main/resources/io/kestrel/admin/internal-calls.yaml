@@ -100,6 +100,13 @@ paths:
       responses:
         "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/restored:
+    post:
+      x-roles: [operator]
+      summary: Say that a restore has run to its end, so that the cluster may be opened
+      responses:
+        "200": {description: As GET /v1/cluster/id, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster/undos:
     post:
       x-roles: [operator]

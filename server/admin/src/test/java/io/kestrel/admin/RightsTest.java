@@ -95,7 +95,7 @@ class RightsTest {
       O        PUT subscribers/{imsi}/tombstone
       O        POST,DELETE surcharge unlocated
       O        POST sites/{site}/waive cluster/finalize partitions/{partition}/claims reset
-      O        POST cluster/undos sites/{site}/suspend
+      O        POST cluster/undos cluster/restored sites/{site}/suspend
       O        POST partitions/{partition}/compare partitions/{partition}/sites/{site}/rebuild
       BOR      GET faults
       O        POST partitions/{partition}/faults/{entry}/set-aside

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.codec.Release;
+import io.kestrel.config.setup.Deployment;
 import io.kestrel.lab.Ports;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -113,7 +114,8 @@ class CommandLineTest {
       assertOneLine(hssIn(dir, command), 1, "lost cluster's folder");
     }
     assertThat(file).hasSameTextualContentAs(original);
-    assertThat(hssIn(dir, "cluster open --out first").exitCode()).isZero();
+    assertOneLine(hssIn(dir, "cluster open --out first"), 1, "name the cluster");
+    new Deployment(dir.resolve("first")).open();
 
     hssIn(dir, "init --restoring first/authority/backup.key --out second");
     assertOneLine(hssIn(dir, "init --out first"), 1, "second, with --out");

@@ -53,6 +53,28 @@ class RestoreChainTest {
     }
   }
 
+  /** The load of a restore that broke off is that of any other caller. */
+  @Test
+  void aClusterIsNotOpenedUntilItsRestoreHasEnded(@TempDir Path work) throws Exception {
+    Path backup = work.resolve("1.backup");
+    try (var lab = OperatedLab.ofNodes(work.resolve("lost"), 2)) {
+      lab.ok("backup", backup);
+    }
+    try (var lab = OperatedLab.ofNodes(work.resolve("new"), 0);
+        AdminClient api = lab.api()) {
+      lab.closeForRestore();
+      api.bulk(List.of(card(KEPT)).iterator(), Existing.KEEP);
+      Run early = lab.run("cluster open --out", lab.dir.resolve("deployment"));
+      assertThat(early.exitCode()).isOne();
+      assertThat(early.output()).contains("no restore into this cluster has ended");
+      lab.ok(
+          "restore --overwrite --key",
+          work.resolve("lost/deployment/authority/backup.key"),
+          backup);
+      lab.open();
+    }
+  }
+
   @Test
   void aRestoreThatMayNotWriteLeavesTheLedgerAlone(@TempDir Path work) throws Exception {
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 1)) {

@@ -2,6 +2,7 @@ package io.kestrel.operator.cluster;
 
 import io.kestrel.aka.HomeKey;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ClusterId;
 import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
@@ -163,22 +164,25 @@ public final class ClusterCommand {
       name = "open",
       description = {
         "Admit Diameter peers, once a restore is complete.",
-        "If an admin API is named, it refuses a cluster with no subscribers."
+        "It asks the cluster, and refuses unless 'hss restore' has run to its end there."
       })
   void open(@Mixin DeploymentOptions files, @Mixin ApiOptions connection) throws Exception {
-    if (connection.isGiven()) {
-      requireSubscribers(connection);
-    }
+    requireRestore(connection);
     files.deployment().open();
     files.adviseCopy();
   }
 
   /** A phone that is told that it is unknown gives its SIM up, and no restore may follow. */
-  private static void requireSubscribers(ApiOptions connection) throws IOException {
+  private static void requireRestore(ApiOptions connection) throws IOException {
     try (AdminClient admin = connection.open()) {
       if (admin.status().subscribers() == 0) {
         throw new ConfigException(
             "the cluster counts no subscribers, and would tell every phone that it is unknown: run 'hss restore' first");
+      }
+      if (Boolean.FALSE.equals(
+          admin.call("GET", ClusterId.PATH, null, ClusterId.class).restored())) {
+        throw new ConfigException(
+            "no restore into this cluster has ended, so it may tell phones that they are unknown: wait for 'hss restore', or run it again with --overwrite");
       }
     }
   }

@@ -194,6 +194,9 @@ public final class RestoreCommand extends ApiCommand {
     for (Ledger record : records) {
       record.appendEnd(restore, masterKeyId);
     }
+    if (restoring) {
+      new Patience(api, this::warn).get(() -> tell(api, ClusterId.RESTORED_PATH));
+    }
     say(
         "Restored in %.1f s. ".formatted((System.nanoTime() - began) / 1e9)
             + (isFolder()
@@ -277,7 +280,7 @@ public final class RestoreCommand extends ApiCommand {
           "SEQs rise by %d, since a backup in this format does not say which partitions had a waiver."
               .formatted(doubtfulSeqs));
     }
-    countUndo(api);
+    tell(api, ClusterId.UNDOS_PATH); // No earlier import may then be resumed.
     if (!new Restorer(api, backup, doubtfulSeqs, this::warn).write(lackedItems(api, backup))) {
       fail();
     }
@@ -287,14 +290,16 @@ public final class RestoreCommand extends ApiCommand {
     }
   }
 
-  /** No earlier import may then be resumed. Through an agent of 0.8.0, none is anyway. */
-  private static void countUndo(AdminClient api) {
+  /** Returns false if the agent's release does not count such things, and so never asks. */
+  private static boolean tell(AdminClient api, String path) {
     try {
-      api.call("POST", ClusterId.UNDOS_PATH, null, ClusterId.class);
+      api.call("POST", path, null, ClusterId.class);
+      return true;
     } catch (ApiException e) {
       if (e.status() != ApiException.NOT_FOUND) {
         throw e;
       }
+      return false;
     }
   }
 

@@ -9,10 +9,11 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 
-/** What tells an import that the rows which it has stored may be gone. */
+/** What tells an import that its rows may be gone, and an operator that a restore has ended. */
 public final class ClusterIdRoutes {
-  /** The count is the version of a claim on this key of the number directory. */
-  private static final long KEY = Digits.keyOf("undos");
+  // Each count is the version of a claim on this key of the number directory.
+  private static final long UNDOS = Digits.keyOf("undos");
+  private static final long RESTORES = Digits.keyOf("ended restores");
 
   private final Cluster cluster;
 
@@ -21,15 +22,23 @@ public final class ClusterIdRoutes {
   }
 
   public void get(Context http) {
-    answer(http, new Request.FindNumber(KEY, true));
+    http.json(new ClusterId(SqnMark.idOf(cluster), count(UNDOS), count(RESTORES) > 0));
   }
 
   public void countUndo(Context http) {
-    answer(http, new Provision.ClaimNumber(KEY, KEY, 0));
+    raise(http, UNDOS);
   }
 
-  private void answer(Context http, Request count) {
-    http.json(
-        new ClusterId(SqnMark.idOf(cluster), cluster.ask(count, Answer.Claim.class).version()));
+  public void countRestore(Context http) {
+    raise(http, RESTORES);
+  }
+
+  private void raise(Context http, long key) {
+    cluster.ask(new Provision.ClaimNumber(key, key, 0), Answer.Claim.class);
+    get(http);
+  }
+
+  private int count(long key) {
+    return cluster.ask(new Request.FindNumber(key, true), Answer.Claim.class).version();
   }
 }

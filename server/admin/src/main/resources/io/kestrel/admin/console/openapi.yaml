@@ -751,7 +751,7 @@ paths:
       x-roles: [provisioning, operator, read-only]
       summary: A random id, which tells this cluster from one that was founded from the same files
       responses:
-        "200": {description: The same at every site, content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}, undos: {type: integer}}}}}}
+        "200": {description: The same at every site, content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}, undos: {type: integer}, restored: {type: boolean, description: Whether a restore into this cluster has run to its end}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/surcharge/partitions:
     get:
