@@ -6,8 +6,10 @@
 
 **Cause.** A node was never told the gateway that it had reported itself.
 
-**Fix.** From level 10 it is told, if its report replaces a gateway within 12 s of the last report, or while a notice is owed. That holds for an AAA server too.
+**Fix.** From level 10 it is told, if its report replaces a gateway within 12 s of the last report or accepted notice, or while a notice is owed. That holds for an AAA server too.
 
-**Rejected.** Confirming every such report would cost an IDR for most attaches. So the IDR of another change can still cross a NOR, if its answer is stored before that.
+**Rejected.** Confirming every such report would cost an IDR for most attaches.
 
-**Test.** `ServingNodesTest.aNodeHearsOfItsOwnGatewayIfANoticeOfTheFormerMayHaveCrossedItsReport`.
+**Wrong guess.** At first only reports counted. The IDR of another change then still crossed a NOR, if its answer was stored before that.
+
+**Test.** `ServingNodesTest.aNodeHearsOfItsOwnGatewayIfANoticeOfTheFormerMayHaveCrossedItsReport` and `andAlsoIfThatNoticeWasForAnotherChange`.

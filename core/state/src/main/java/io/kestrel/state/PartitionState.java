@@ -69,6 +69,7 @@ public final class PartitionState {
     serving = new ServingPart(tables, eps.gateways, eps.smsfs, subscribers, notices, eps, ims);
     eps.nodes.add(ims.scscfs);
     serving.kinds().forEach(eps.nodes::add);
+    notices.onAccepted(this::onAccepted);
     eps.records.goByLevel(this::level);
     eps.records.includeImsData(
         row -> ims.forBackup(row).withNodes(serving.nodesOf(row)),
@@ -234,6 +235,16 @@ public final class PartitionState {
     }
     if (entry.since(Level.V6) && (endsKeys || event == Changes.Event.KEYS_WRITTEN)) {
       noteKeys(entry, row, endsKeys);
+    }
+  }
+
+  private void onAccepted(Applying entry, Owed notice) {
+    int row = subscribers.find(notice.imsi());
+    if (row != SubscriberTable.NO_ROW && !entry.spares(notice.imsi())) {
+      switch (notice.kind()) {
+        case UPDATE, AAA_PUSH -> eps.onGatewaysTold(entry, row);
+        default -> {}
+      }
     }
   }
 

@@ -334,6 +334,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     }
   }
 
+  /** A node has taken an IDR or a PPR, which its report of another gateway may have crossed. */
+  public void onGatewaysTold(Applying entry, int row) {
+    pdnGateways.onTold(entry, row);
+  }
+
   /** The SIM that had those sessions is gone. */
   public void forgetPdnGateways(int row) {
     pdnGateways.clear(row);

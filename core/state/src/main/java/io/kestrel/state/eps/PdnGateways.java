@@ -34,13 +34,13 @@ final class PdnGateways {
   private static final int MAX_EACH = 8;
 
   // Where a list has its indexes.
-  private static final int LAST_REPORT = 0;
+  private static final int LAST_WORD = 0;
   private static final int LAST_REMOVAL = Long.BYTES;
 
   private final EpsPart state;
 
   /**
-   * By row: the indexes of the last report and the last removal, and the gateways, oldest first.
+   * By row: the indexes of the last report or accepted notice and of the last removal, and the gateways, oldest first.
    * From level 10, the index of each gateway's last report follows.
    */
   private final Blobs lists;
@@ -90,7 +90,7 @@ final class PdnGateways {
     return entry.since(Level.V10)
         && of(row).stream().anyMatch(each -> each.apn().equals(apn))
         && changes(row, report.forApn(apn))
-        && (indexOf(row, LAST_REPORT) > Math.max(entry.quietIndex(), sinceIndex)
+        && (indexOf(row, LAST_WORD) > Math.max(entry.quietIndex(), sinceIndex)
             || state.notices.of(state.subscribers.imsi(row)).stream()
                 .anyMatch(owed -> owed.kind() == push));
   }
@@ -114,6 +114,18 @@ final class PdnGateways {
     long removal = removes ? entry.index() : indexOf(row, LAST_REMOVAL);
     Map<String, Long> reported = reportIndexes(row);
     reported.put(named.apn(), entry.index());
+    write(entry, row, removal, all, reported);
+    return changes;
+  }
+
+  void onTold(Applying entry, int row) {
+    if (listed.get(row)) {
+      write(entry, row, indexOf(row, LAST_REMOVAL), of(row), reportIndexes(row));
+    }
+  }
+
+  private void write(
+      Applying entry, int row, long removal, List<PdnGateway> all, Map<String, Long> reported) {
     var out = new Encoder().putLong(entry.index()).putLong(removal);
     out.putAll(all, out::put);
     if (state.isAt(Level.V10)) {
@@ -121,7 +133,6 @@ final class PdnGateways {
     }
     lists.put(row, out.toBytes());
     listed.set(row);
-    return changes;
   }
 
   void clear(int row) {

@@ -8,6 +8,7 @@ import static io.kestrel.codec.Level.V7;
 import static io.kestrel.codec.Level.V8;
 import static io.kestrel.state.notice.NoticeTable.NONE;
 
+import java.util.function.BiConsumer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
@@ -110,6 +111,7 @@ public final class OwedNotices {
 
   private long expiringImsi = Digits.NONE;
   private Listener listener;
+  private BiConsumer<Applying, Owed> accepted = (_, _) -> {};
   private final NoticeFetch fetch;
   private final ShardTables tables;
   public long lastId;
@@ -134,6 +136,11 @@ public final class OwedNotices {
 
   public void setListener(Listener next) {
     listener = next;
+  }
+
+  /** From level 10, the rule hears of each update, RTR or PPR that its node has acted on. */
+  public void onAccepted(BiConsumer<Applying, Owed> rule) {
+    accepted = rule;
   }
 
   /** The notices that are owed, or of which a copy may still arrive. */
@@ -743,6 +750,13 @@ public final class OwedNotices {
     }
     if (!outdated && table.kind(row).isRtrOrPpr() && table.isOwed(row)) {
       scscfs.judge(row, outcome, flags, entry);
+    }
+    if (outcome == CopyOutcome.ACCEPTED
+        && !outdated
+        && table.isOwed(row)
+        && table.kind(row).countsSilences()
+        && entry.since(V10)) {
+      accepted.accept(entry, table.read(row));
     }
     if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
       table.remove(row);

@@ -262,10 +262,6 @@ class ServingNodesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/gateway-crosses-its-notice.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the MME's own gateway]")
   void andAlsoIfThatNoticeWasForAnotherChange() {
     attachAndRegister();
     user.succeed(nor("first"));
