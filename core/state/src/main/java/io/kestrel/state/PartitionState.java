@@ -243,6 +243,8 @@ public final class PartitionState {
     if (row != SubscriberTable.NO_ROW && !entry.spares(notice.imsi())) {
       switch (notice.kind()) {
         case UPDATE, AAA_PUSH -> eps.onGatewaysTold(entry, row);
+        case TERMINATION, SERVER_CHANGE -> ims.scscfNotices.onDropped(entry, row, notice);
+        case AAA_TERMINATION -> serving.aaa.onDropped(entry, row, notice);
         default -> {}
       }
     }

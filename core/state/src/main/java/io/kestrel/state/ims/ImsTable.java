@@ -155,6 +155,11 @@ final class ImsTable {
     return (long) placeOf(known) << Digits.BITS | Digits.NONE;
   }
 
+  /** The same for the domains of a topic. */
+  static long withoutNumber(long topic) {
+    return topic & ~MSISDN.max() | Digits.NONE;
+  }
+
   private int placeOf(ImsService.Domains known) {
     if (!domains.contains(known)) {
       domains.add(known);

@@ -106,6 +106,24 @@ public final class ScscfNotices {
             Withdrawn.NOTHING);
       }
     }
+    if (why == Owed.Kind.TERMINATION && entry.since(V10)) {
+      rtrs(row).forEach(state.notices.scscfs::markRevoked);
+    }
+  }
+
+  /** An S-CSCF has accepted an RTR, which may have outlasted its next registration. */
+  public void onDropped(Applying entry, int row, Owed rtr) {
+    Scscf stored = state.table.scscf(row);
+    if (rtr.has(Owed.REVOKED) && stored != null && isHostOf(entry, stored, rtr.target())) {
+      forgive(debtsTo(entry, row, stored).stream().filter(owed -> !owed.kind().isRtr()).toList());
+      clear(entry, row);
+    }
+  }
+
+  private List<Owed> rtrs(int row) {
+    return state.notices.of(state.subscribers.imsi(row)).stream()
+        .filter(owed -> owed.kind().isForScscf() && owed.kind().isRtr())
+        .toList();
   }
 
   /** Call it after a change to the catalogue. */
@@ -215,6 +233,11 @@ public final class ScscfNotices {
     return Answer.DONE;
   }
 
+  private boolean isStored(int row, Scscf scscf) {
+    Scscf stored = state.table.scscf(row);
+    return stored != null && stored.hasNameOf(scscf);
+  }
+
   private boolean keepsNumber(int row, long msisdn) {
     return row != SubscriberTable.NO_ROW
         && state.subscribers.msisdn(row) == msisdn
@@ -255,6 +278,9 @@ public final class ScscfNotices {
    */
   boolean hasMissedService(Applying entry, int row, Scscf scscf) {
     for (Owed owed : debtsTo(entry, row, scscf)) {
+      if (ScscfDebts.outlastsRegistration(owed) && isStored(row, scscf)) {
+        continue; // It has had each PPR since it took the next SIM.
+      }
       if (owed.kind().isRtr()
           ? !owed.withdrawn().isService(state.serviceFingerprint(row))
           : owed.target().key() != scscf.host().key()) {
@@ -269,6 +295,11 @@ public final class ScscfNotices {
    * Returns whether it may hold a profile already.
    */
   boolean beforeAssignment(Applying entry, int row, Scscf next) {
+    for (Owed owed : debtsTo(entry, row, next)) {
+      if (ScscfDebts.outlastsRegistration(owed)) {
+        state.notices.scscfs.keep(entry, owed, ImsTable.withoutNumber(owed.topic()));
+      }
+    }
     Scscf stored = state.table.scscf(row);
     if (stored != null
         && (stored.host().key() == next.host().key()
@@ -340,7 +371,9 @@ public final class ScscfNotices {
 
   private boolean forgive(List<Owed> debts) {
     for (Owed owed : debts) {
-      state.notices.remove(owed.imsi(), owed.id());
+      if (!ScscfDebts.outlastsRegistration(owed)) {
+        state.notices.remove(owed.imsi(), owed.id());
+      }
     }
     return !debts.isEmpty();
   }

@@ -122,6 +122,9 @@ public record Owed(
   /** How a withdrawal says that it holds whatever the record says by then, as after new keys. */
   public static final Withdrawn REVOKED = new Withdrawn(4, List.of());
 
+  /** How an RTR says that its server has answered a copy with an error. */
+  static final Withdrawn REFUSED = new Withdrawn(8, List.of());
+
   /**
    * Whether it is a cancel of which a copy has failed. Most end at once, and no backup hears of
    * those.

@@ -94,6 +94,27 @@ public final class ScscfDebts {
     return notice.withdrawn().silences() == IGNORED;
   }
 
+  /**
+   * Whether its server has refused to drop a revoked SIM. It may never take an RTR, so it gets the
+   * next SIM. It may also have been throttling, so this stays owed, and ends that registration too.
+   */
+  public static boolean outlastsRegistration(Owed rtr) {
+    return rtr.kind().application != NoticeApplication.NUDM
+        && rtr.has(Owed.REVOKED)
+        && rtr.has(Owed.REFUSED)
+        && isIgnored(rtr);
+  }
+
+  /** Has such an RTR follow this entry's answer, on a topic on which no PPR replaces it. */
+  public void keep(Applying entry, Owed rtr, long topic) {
+    if (rtr.topic() != topic) {
+      notices.remove(rtr.imsi(), rtr.id());
+    }
+    long anyWay = Carrier.of(Carrier.ANY_ROUTE, entry.site());
+    notices.oweInIms(
+        rtr.imsi(), rtr.kind(), rtr.target(), topic, anyWay, entry.index(), rtr.withdrawn());
+  }
+
   /** Its AMF has dropped the phone by itself. It stays owed, and no new SIM waits for it. */
   public void onPurged(Owed rtr) {
     int row = notices.find(rtr.imsi(), rtr.id());
@@ -154,6 +175,9 @@ public final class ScscfDebts {
             && (flags & (LiveCopies.UNDELIVERED | LiveCopies.CALLED_FOR)) == LiveCopies.UNDELIVERED;
     // A node may answer every RTR with an error, and would lock its phones out for good.
     boolean deaf = outcome == CopyOutcome.REFUSED && entry.since(V10) && table.kind(row).isRtr();
+    if (deaf) {
+      table.mark(row, Owed.REFUSED);
+    }
     if (outcome.endsDebt()) {
       table.setSilences(row, ANSWERED);
     } else if (deaf || (outcome == CopyOutcome.UNANSWERED && !away)) {

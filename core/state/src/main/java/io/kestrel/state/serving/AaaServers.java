@@ -175,6 +175,13 @@ public final class AaaServers implements NodeRules {
         : registrar.register(entry, row, sender, NodeRegistration.ofAaa(sender.host()));
   }
 
+  /** A server has accepted an RTR, which may have outlasted its next registration. */
+  public void onDropped(Applying entry, int row, Owed rtr) {
+    if (rtr.has(Owed.REVOKED)) {
+      registrar.endAt(entry, row, rtr.target());
+    }
+  }
+
   /** What to send for a notice of SWx that is still owed. */
   public Notice notice(Owed owed) {
     int row = subscribers.find(owed.imsi());

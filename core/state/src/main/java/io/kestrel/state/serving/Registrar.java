@@ -37,6 +37,9 @@ final class Registrar implements NodeKind {
 
   private static final long ANY_WAY = Carrier.of(Carrier.ANY_ROUTE, 0);
 
+  /** The topic of an RTR that outlasts a registration. Other notices have none. */
+  private static final long OLD_SIM = 1;
+
   final ServingTable table;
   final EpsAccess eps;
   private final NodeRules rules;
@@ -164,13 +167,18 @@ final class Registrar implements NodeKind {
     if (late != null) {
       return late;
     }
-    if (serves) {
-      forgive(row, sender.host(), kind -> !kind.isRtr());
-      set(entry, row, null);
-    }
+    endAt(entry, row, sender.host());
     table.noteWrite(
         entry, row, sender.requestKey()); // Its own registration may still be on its way.
     return null;
+  }
+
+  /** This host has dropped the subscriber. */
+  void endAt(Applying entry, int row, Host host) {
+    if (table.serves(row) && otherThan(row, host) == null) {
+      forgive(row, host, owed -> !owed.kind().isRtr());
+      set(entry, row, null);
+    }
   }
 
   /** Call it after any change to a subscriber. Returns whether the node was out of date. */
@@ -571,7 +579,13 @@ final class Registrar implements NodeKind {
         }
         return Refusal.NOTICE_IN_FLIGHT;
       }
-      forgive(row, node.host(), Owed.Kind::isRtr);
+      forgive(
+          row, node.host(), owed -> owed.kind().isRtr() && !ScscfDebts.outlastsRegistration(owed));
+      for (Owed owed : debtsTo(row, node.host())) {
+        if (ScscfDebts.outlastsRegistration(owed)) {
+          notices.scscfs.keep(entry, owed, OLD_SIM);
+        }
+      }
       Host former = otherThan(row, node.host());
       if (former != null) {
         owe(entry, row, replacement, former);
@@ -652,9 +666,9 @@ final class Registrar implements NodeKind {
         marks);
   }
 
-  private void forgive(int row, Host host, Predicate<Owed.Kind> which) {
+  private void forgive(int row, Host host, Predicate<Owed> which) {
     for (Owed owed : debtsTo(row, host)) {
-      if (which.test(owed.kind())) {
+      if (which.test(owed)) {
         notices.remove(owed.imsi(), owed.id());
       }
     }

@@ -5,6 +5,8 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
@@ -508,12 +510,67 @@ class ServingNodesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/refusing-node-locks-a-sim-out.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the old SIM's server]")
   void norDoesOneThatHasRefusedItThrice() {
     assertTheOldSimIsNotRegisteredAgain(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AAA_SERVER", "SCSCF"})
+  void aServerThatRefusesEveryRtrGetsTheNewSimAndItsChanges(Played server) {
+    registerTheNewSimPastARefusedRtr(server);
+
+    user.putService("aaa://second", Attributes.NONE.with(Attribute.UE_USAGE_TYPE, "5"));
+    sweep(user);
+    assertThat(user.owed()).extracting(owed -> owed.kind().isRtr()).containsOnly(true, false);
+    user.answer(owed -> owed.kind().isRtr() ? CopyOutcome.REFUSED : CopyOutcome.ACCEPTED);
+    user.waitLong();
+    registerBetweenRefusals(server);
+
+    assertThat(server.named(user)).isEqualTo(server.host('a'));
+    assertThat(user.owed()).singleElement().matches(owed -> owed.kind().isRtr());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AAA_SERVER", "SCSCF"})
+  void oneThatWasOnlyThrottlingDropsBothSimsAndIsNoLongerNamed(Played server) {
+    registerTheNewSimPastARefusedRtr(server);
+
+    user.answer(CopyOutcome.ACCEPTED);
+
+    assertThat(server.named(user)).isNull();
+    assertThat(user.owed()).isEmpty();
+    server.register(user, IMSI, 'a');
+    assertThat(user.owed()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AAA_SERVER", "SCSCF"})
+  void norDoesItsLeavingEndThatRtr(Played server) {
+    registerTheNewSimPastARefusedRtr(server);
+
+    user.succeed(server.leaving(user, 'a'));
+
+    assertThat(user.owed()).singleElement().matches(owed -> owed.kind().isRtr());
+  }
+
+  private void registerTheNewSimPastARefusedRtr(Played server) {
+    server.register(user, IMSI, 'a');
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    for (int copy = 0; copy < 3; copy++) {
+      user.answer(CopyOutcome.REFUSED);
+    }
+    registerBetweenRefusals(server);
+    user.reload();
+    assertThat(server.named(user)).isEqualTo(server.host('a'));
+  }
+
+  /** A request waits while a copy is on its way. */
+  private void registerBetweenRefusals(Played server) {
+    for (Request.Change request : server.registration(user, IMSI, 'a')) {
+      user.succeed(request);
+      user.answer(CopyOutcome.REFUSED);
+      user.answer(CopyOutcome.REFUSED);
+    }
   }
 
   @Test
