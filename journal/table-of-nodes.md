@@ -49,7 +49,15 @@ The first version asked the table which nodes serve anybody. A bar could end an 
 
 Its name stays after a single file's restore and after a rollback. A wrong name loses the calls of a phone that has moved, and no name would lose those of every phone, until its next refresh. But it no longer turns another S-CSCF away.
 
-One that was lost track of gets no RTR. Kamailio answers none for a user that it lacks, so each bar would leave a notice for good, and hold the next registration back for 36 s. The phone loses its bearer in either core, and its refresh is refused.
+At first one that was lost track of got no RTR. Kamailio answers none for a user that it lacks, so each bar would have left a notice for good, and held the next registration back for 36 s. It now gets [an RTR that does neither](bugs/bar-misses-a-lost-scscf.md).
+
+## What cannot be fixed
+
+| Case | Why |
+|---|---|
+| A lost AMF whose callbacks do not name the SUPI | Such a callback names one phone's context, and only the lost registration had it. A deregistration has no SUPI in its body, so a call to another phone's callback would drop that phone. |
+| A phone that has changed its S-CSCF since the backup | The backup is the same whether or not it has. Cx has no Reset, and no request that asks who serves a user. A PPR could show that the old one does not, but no call would reach the phone for that. |
+| An emergency session's gateway at a lone site | A write needs two sites, and the call must not wait for them. An unknown SIM has no record, and no MME would ask for one. So the answer leaves `pgwFqdn` out. |
 
 ## What a node knows
 

@@ -1,13 +1,11 @@
-# A restore forgot the cut-offs that waited for a range's Reset
+# A restore forgets the cut-offs that wait for a migration's Reset
 
-**Found by** an independent tester of the operator's tools, a model.
+**Found by** a model that read the code.
 
-**How it showed.** After a restore, the Reset of a migrated range cancelled none of three SIMs that had been barred, deleted or given new keys.
+**How it showed.** Between the removal of a range's route and its Reset, a phone sent a ULR and was then barred or given new keys. After a restore, the Reset told no AMF or AAA server that the other HSS had registered.
 
-**Cause.** A backup held only cut-offs that were owed to a named MME.
+**Cause.** A backup held only the MMEs' mark, which a ULR makes needless.
 
-**Fix.** From level 8 on, two reserved names stand for the MMEs that the Reset will find. A restore marks those rows again.
+**Fix.** From level 10 it holds the mark of the AMFs and AAA servers too, as a debt to unseen nodes, for each row that awaits its Reset.
 
-**Cost.** Every SIM that was cut off before it ever registered takes one more entry in a restore.
-
-**Test.** `RestoredRowsTest.theCutOffsThatAwaitedARangesResetStillDo`. A backup still lacks the old HSS's names, and which rows it has had.
+**Test.** The rows of `NodeTableTest` with a migration and a backup.

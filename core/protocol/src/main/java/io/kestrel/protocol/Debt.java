@@ -22,6 +22,9 @@ public record Debt(
   public static final long PRESENT_NUMBER = Digits.NONE;
   public static final ImsService.Domains NO_DOMAINS = new ImsService.Domains("", "");
 
+  /** In the place of whichever node may have registered the subscriber unknown to us. */
+  public static final Host UNSEEN = new Host("unseen.invalid", "invalid");
+
   /** Before level 8 there were only cut-offs, each as its MME. This host announces any other. */
   private static final Host OTHER_CAUSE = new Host("cause.invalid", "invalid");
 
@@ -59,15 +62,26 @@ public record Debt(
     AMF_MOVE,
     AMF_ANEW,
     AMF_MOVE_TO_MME,
-    AMF_ANEW_AT_MME;
+    AMF_ANEW_AT_MME,
+    // What is owed to {@link #UNSEEN} nodes, from level 10 on.
+    /** A cut-off at AMFs and AAA servers that waits for the Reset of a migrated range. */
+    UNSEEN_CUT_OFF,
+    /** The same for a SIM that was replaced or deleted. */
+    UNSEEN_OLD_SIM,
+    /** No S-CSCF may refresh the registration that it has. */
+    UNSEEN_REFRESH;
 
     /** Whether it only says that the phone has moved on, from an MME or an AMF. */
     public boolean isOfAMove() {
-      return this == NEW_MME || compareTo(AMF_MOVE) >= 0;
+      return this == NEW_MME || (isOfAmf() && compareTo(AMF_MOVE) >= 0);
     }
 
     public boolean isOfAmf() {
-      return compareTo(AMF_WITHDRAWAL) >= 0;
+      return compareTo(AMF_WITHDRAWAL) >= 0 && !isOfUnseen();
+    }
+
+    public boolean isOfUnseen() {
+      return compareTo(UNSEEN_CUT_OFF) >= 0;
     }
 
     public boolean isOfServingNode() {

@@ -362,6 +362,9 @@ public sealed interface Maintenance extends Request {
 
     @Override
     public Level level() {
+      if (debt.cause().isOfUnseen()) {
+        return Level.V10;
+      }
       return debt.cause().isOfServingNode() ? Level.V9 : Level.V8;
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.state;
 
+import io.kestrel.protocol.Debt;
+import java.util.stream.Stream;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Notice;
@@ -71,6 +73,7 @@ public final class PartitionState {
     serving.kinds().forEach(eps.nodes::add);
     notices.onAccepted(this::onAccepted);
     eps.records.goByLevel(this::level);
+    eps.records.includeUnseen(this::owedToUnseen);
     eps.records.includeImsData(
         row -> ims.forBackup(row).withNodes(serving.nodesOf(row)),
         owed ->
@@ -236,6 +239,13 @@ public final class PartitionState {
     if (entry.since(Level.V6) && (endsKeys || event == Changes.Event.KEYS_WRITTEN)) {
       noteKeys(entry, row, endsKeys);
     }
+  }
+
+  private List<Debt.Cause> owedToUnseen(int row) {
+    List<Debt.Cause> cutOff = serving.deferredCutOff(row);
+    return ims.unseen.refusesRefresh(row)
+        ? Stream.concat(cutOff.stream(), Stream.of(Debt.Cause.UNSEEN_REFRESH)).toList()
+        : cutOff;
   }
 
   private void onAccepted(Applying entry, Owed notice) {

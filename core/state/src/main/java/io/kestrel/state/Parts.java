@@ -70,6 +70,10 @@ final class Parts {
           state.ims.scscfNotices.renewPush(entry, imsi, debt.peer());
       case Maintenance.Renew(long imsi, Debt debt) when debt.cause() == Debt.Cause.NEW_DATA ->
           state.ims.repository.renew(entry, imsi, debt);
+      case Maintenance.Renew(long imsi, Debt debt) when debt.cause() == Debt.Cause.UNSEEN_REFRESH ->
+          state.ims.unseen.renew(imsi);
+      case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfUnseen() ->
+          state.serving.renewCutOff(state.subscribers.findOrAdd(imsi), debt.cause());
       case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfAmf() ->
           state.serving.amfs.renew(entry, imsi, debt);
       case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfServingNode() ->

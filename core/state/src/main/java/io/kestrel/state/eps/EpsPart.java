@@ -241,6 +241,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
+  public boolean awaitsReset(int row) {
+    return unlocated.awaitsReset(row);
+  }
+
+  @Override
   public int abroad(int row, String plmn) {
     return homeSweep.isHome(row, Digits.pack(plmn)) ? ServingNode.NO_PLMN : (int) Digits.pack(plmn);
   }

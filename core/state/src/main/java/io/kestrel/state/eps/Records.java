@@ -59,6 +59,7 @@ public final class Records {
   private final ShardTables tables;
   private IntFunction<ImsData> imsData = _ -> ImsData.NONE;
   private @Nullable Function<Owed, Debt> debtOfIms;
+  private IntFunction<List<Debt.Cause>> owedToUnseen = _ -> List.of();
 
   private Supplier<Level> level = () -> Level.OLDEST;
 
@@ -71,6 +72,11 @@ public final class Records {
   public void includeImsData(IntFunction<ImsData> source, Function<Owed, Debt> debts) {
     debtOfIms = debts;
     imsData = source;
+  }
+
+  /** The same for what is owed to nodes that may have a subscriber unknown to us. */
+  public void includeUnseen(IntFunction<List<Debt.Cause>> causes) {
+    owedToUnseen = causes;
   }
 
   /** A page has only what every agent at the partition's level understands. */
@@ -372,6 +378,9 @@ public final class Records {
     }
     if (all && state.unlocated.isFirstToAwaitAReset(row)) {
       debts.add(new Debt(Uncancelled.OF_FORMER_HSS, Debt.Cause.RESET));
+    }
+    if (all && isAt(Level.V10)) {
+      owedToUnseen.apply(row).forEach(cause -> debts.add(new Debt(Debt.UNSEEN, cause)));
     }
     for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
       if (owed.kind().isRtrOrPpr() || owed.kind() == Owed.Kind.NOTIFICATION) {

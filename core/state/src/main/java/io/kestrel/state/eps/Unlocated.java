@@ -131,6 +131,10 @@ final class Unlocated {
     return cancelUnheard(entry, suspect);
   }
 
+  boolean awaitsReset(int row) {
+    return routed.get(row) || perhapsRouted.get(row);
+  }
+
   /** In a backup, one row stands for all that another HSS may have attached. */
   boolean isFirstToAwaitAReset(int row) {
     return state.records.isAt(V9) && (isFirst(routed, row) || isFirst(perhapsRouted, row));

@@ -109,7 +109,13 @@ public final class Assignments {
       return Refusal.BARRED.answer();
     }
     if (sar.type() == AssignmentType.RE_REGISTRATION && state.table.isRenamed(row)) {
-      return Outcome.ERROR_IN_ASSIGNMENT_TYPE.answer(); // It would revive the old identities.
+      if (entry.since(V10)) {
+        state.unseen.onRefusedRefresh(entry, row, sar.scscf());
+      }
+      // It would revive the old identities, or the old SIM.
+      return entry.since(V10) && state.hasNewKeys(row)
+          ? Refusal.BARRED.answer()
+          : Outcome.ERROR_IN_ASSIGNMENT_TYPE.answer();
     }
     State before = stored == null ? null : state.table.state(row);
     if (before == State.REGISTERED && lacksTheRegistration(row, sar)) {

@@ -56,6 +56,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange>, ImsAccess {
   public final ImsQueries queries = new ImsQueries(this);
   public final Assignments assignments = new Assignments(this);
   public final ScscfNotices scscfNotices = new ScscfNotices(this);
+  public final UnseenScscfs unseen = new UnseenScscfs(this);
 
   public final Repository repository;
 

@@ -35,7 +35,7 @@ final class ImsTable {
   /** Whether an SAA may have been on its way at the last MAR or SAR. */
   private static final Column ANSWERING = SEQ.next(1);
 
-  /** Whether the identities have changed since the last registration. */
+  /** Whether the identities, or the SIM of an unseen S-CSCF, have changed since the last registration. */
   private static final Column RENAMED = ANSWERING.next(1);
 
   /** The entry of the last MAR or SAR. */
@@ -76,6 +76,15 @@ final class ImsTable {
     return id == Catalogue.NONE ? null : scscfs.get(id);
   }
 
+  /** Those that serve any subscriber. */
+  List<Scscf> scscfs() {
+    return scscfs.held().toList();
+  }
+
+  List<ImsService.Domains> knownDomains() {
+    return List.copyOf(domains);
+  }
+
   /** AUTHENTICATING also for a row without an S-CSCF. */
   ImsRegistration.State state(int row) {
     return STATES[(int) get(row, STATE)];
@@ -97,7 +106,7 @@ final class ImsTable {
   }
 
   /** The same where no S-CSCF is known, since another HSS may have registered the user. */
-  void noteOtherNumber(int row) {
+  void refuseRefreshes(int row) {
     rows.growTo(row + 1);
     rows.put(row, RENAMED, 1);
   }

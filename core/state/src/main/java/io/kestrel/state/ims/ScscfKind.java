@@ -1,5 +1,6 @@
 package io.kestrel.state.ims;
 
+import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NodeRegistration;
@@ -9,10 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 
-/**
- * The S-CSCF's column of the table. One that was lost track of gets no RTR, since Kamailio answers
- * none for a user that it lacks. Its phone loses its bearer in either core, and its next refresh.
- */
+/** The S-CSCF's column of the table. */
 final class ScscfKind implements NodeKind {
   private final ImsPart state;
 
@@ -23,6 +21,9 @@ final class ScscfKind implements NodeKind {
   @Override
   public void onChanged(Applying entry, int row) {
     state.scscfNotices.review(entry, row);
+    if (state.hasService(row) && state.isBarred(row)) {
+      state.unseen.cutOff(entry, row, Withdrawn.NOTHING);
+    }
   }
 
   /** Cx follows no route, so one that is stored hears of the change at once. */
@@ -40,6 +41,7 @@ final class ScscfKind implements NodeKind {
     state.scscfNotices.review(entry, row);
     if (state.hasAnyService()) {
       state.table.noteOtherKeys(row, state.subscribers.keysFingerprint(row));
+      state.unseen.onSimEnded(entry, row);
     }
   }
 

@@ -87,7 +87,7 @@ public final class ScscfNotices {
    */
   void revoke(Applying entry, int row, Owed.Kind why) {
     if (why == Owed.Kind.SERVER_CHANGE && entry.since(V10) && state.hasService(row)) {
-      state.table.noteOtherNumber(row);
+      state.table.refuseRefreshes(row);
     } else if (state.table.knownNumber(row) != state.subscribers.msisdn(row)) {
       state.table.noteRenamed(row, true);
     }
@@ -120,7 +120,7 @@ public final class ScscfNotices {
     }
   }
 
-  private List<Owed> rtrs(int row) {
+  List<Owed> rtrs(int row) {
     return state.notices.of(state.subscribers.imsi(row)).stream()
         .filter(owed -> owed.kind().isForScscf() && owed.kind().isRtr())
         .toList();
@@ -233,7 +233,7 @@ public final class ScscfNotices {
     return Answer.DONE;
   }
 
-  private boolean isStored(int row, Scscf scscf) {
+  boolean isStored(int row, Scscf scscf) {
     Scscf stored = state.table.scscf(row);
     return stored != null && stored.hasNameOf(scscf);
   }
@@ -278,8 +278,9 @@ public final class ScscfNotices {
    */
   boolean hasMissedService(Applying entry, int row, Scscf scscf) {
     for (Owed owed : debtsTo(entry, row, scscf)) {
-      if (ScscfDebts.outlastsRegistration(owed) && isStored(row, scscf)) {
-        continue; // It has had each PPR since it took the next SIM.
+      // One that has taken the next SIM has had each PPR since, and most suspects hold nothing.
+      if (ScscfDebts.outlastsRegistration(owed) ? isStored(row, scscf) : owed.has(Owed.UNSURE)) {
+        continue;
       }
       if (owed.kind().isRtr()
           ? !owed.withdrawn().isService(state.serviceFingerprint(row))

@@ -125,6 +125,9 @@ public record Owed(
   /** How an RTR says that its server has answered a copy with an error. */
   static final Withdrawn REFUSED = new Withdrawn(8, List.of());
 
+  /** How an RTR says that its S-CSCF may never have had the user, and so may never answer. */
+  public static final Withdrawn UNSURE = new Withdrawn(16, List.of());
+
   /**
    * Whether it is a cancel of which a copy has failed. Most end at once, and no backup hears of
    * those.

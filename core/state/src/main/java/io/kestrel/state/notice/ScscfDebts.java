@@ -145,7 +145,7 @@ public final class ScscfDebts {
   /** The S-CSCF may only have been deaf. So an RTR that its MAR is about to end goes once more. */
   public void repeatIgnoredRtrs(Applying entry, long imsi, long hostKey) {
     for (int row : rtrs(entry, imsi, hostKey)) {
-      if (!table.kind(row).isReplacement() && isIgnored(row)) {
+      if (!table.kind(row).isReplacement() && (isIgnored(row) || isUnsure(row))) {
         notices.callFor(row, entry);
       }
     }
@@ -183,14 +183,20 @@ public final class ScscfDebts {
     } else if (deaf || (outcome == CopyOutcome.UNANSWERED && !away)) {
       int silences = table.silences(row) + 1;
       table.setSilences(row, silences < MAX_SILENCES ? silences : IGNORED);
-      if (silences >= MAX_SILENCES && !entry.since(V8)) {
+      if (silences >= MAX_SILENCES
+          && (!entry.since(V8) || (isUnsure(row) && !outlastsRegistration(table.read(row))))) {
         table.clearDebt(row);
       }
     }
   }
 
+  /** Such an RTR holds no more back than one that is ignored, and ends once it is. */
+  private boolean isUnsure(int row) {
+    return table.isOwed(row) && table.read(row).has(Owed.UNSURE);
+  }
+
   private boolean holdsBack(int row, long carrier) {
-    if (table.isOwed(row) && !isIgnored(row)) {
+    if (table.isOwed(row) && !isIgnored(row) && !isUnsure(row)) {
       return notices.isLive(row)
           || (!table.kind(row).isReplacement() && table.silences(row) < MAX_SILENCES);
     }

@@ -62,6 +62,9 @@ public interface EpsAccess {
   /** Whether that is so of any subscriber. */
   boolean mayHaveLostAny();
 
+  /** Whether another HSS may have had it, and no Reset has taken its range over. */
+  boolean awaitsReset(int row);
+
   /** That network as {@link ServingNode#visitedPlmn}, by the partition's list of home networks. */
   int abroad(int row, String plmn);
 

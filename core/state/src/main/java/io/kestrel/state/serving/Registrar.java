@@ -42,9 +42,9 @@ final class Registrar implements NodeKind {
 
   final ServingTable table;
   final EpsAccess eps;
+  final Suspects suspects;
   private final NodeRules rules;
   private final Knowledge known;
-  private final Suspects suspects;
   private final SubscriberTable subscribers;
   private final OwedNotices notices;
 
@@ -62,7 +62,7 @@ final class Registrar implements NodeKind {
     notices = world.notices();
     eps = world.eps();
     known = new Knowledge(table, rules, world.memory());
-    suspects = new Suspects(this, notices, eps);
+    suspects = new Suspects(this, world);
   }
 
   boolean mayServe(int row, NodeRegistration node) {

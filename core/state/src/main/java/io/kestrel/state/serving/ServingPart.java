@@ -1,5 +1,6 @@
 package io.kestrel.state.serving;
 
+import io.kestrel.protocol.Debt;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -114,6 +115,23 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
       }
     }
     return nodes;
+  }
+
+  /** The cut-off that waits for the Reset of the row's range, if any, as a backup holds it. */
+  public List<Debt.Cause> deferredCutOff(int row) {
+    Suspects servers = aaa.registrar.suspects;
+    Suspects ofAmfs = amfs.registrar.suspects;
+    if (!(servers.isDue(row) || ofAmfs.isDue(row)) || !amfs.registrar.eps.awaitsReset(row)) {
+      return List.of();
+    }
+    boolean forGood = servers.isDueForGood(row) || ofAmfs.isDueForGood(row);
+    return List.of(forGood ? Debt.Cause.UNSEEN_OLD_SIM : Debt.Cause.UNSEEN_CUT_OFF);
+  }
+
+  public Answer renewCutOff(int row, Debt.Cause cause) {
+    aaa.registrar.suspects.defer(row, cause == Debt.Cause.UNSEEN_OLD_SIM);
+    amfs.registrar.suspects.defer(row, cause == Debt.Cause.UNSEEN_OLD_SIM);
+    return Answer.DONE;
   }
 
   public void restore(Applying entry, int row, List<NodeRegistration> saved) {

@@ -1,5 +1,6 @@
 package io.kestrel.state.serving;
 
+import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Amf;
@@ -23,6 +24,7 @@ final class Suspects {
   private static final int MAX_NODES = 256;
 
   private final Registrar registrar;
+  private final SubscriberTable subscribers;
   private final OwedNotices notices;
   private final EpsAccess eps;
 
@@ -44,10 +46,11 @@ final class Suspects {
   /** Of those, the ones that are to count as {@link #revoked}. */
   private final BitSet dueForGood = new BitSet();
 
-  Suspects(Registrar registrar, OwedNotices notices, EpsAccess eps) {
+  Suspects(Registrar registrar, Surroundings world) {
     this.registrar = registrar;
-    this.notices = notices;
-    this.eps = eps;
+    subscribers = world.subscribers();
+    notices = world.notices();
+    eps = world.eps();
   }
 
   boolean mayHave(int row) {
@@ -103,12 +106,31 @@ final class Suspects {
       if (forGood) {
         dueForGood.set(row);
       }
+      onDueChanged(row);
+    }
+  }
+
+  boolean isDue(int row) {
+    return due.get(row);
+  }
+
+  boolean isDueForGood(int row) {
+    return dueForGood.get(row);
+  }
+
+  /** A backup holds the marks of the rows that another HSS has had. */
+  private void onDueChanged(int row) {
+    if (eps.awaitsReset(row)) {
+      subscribers.touch(row);
     }
   }
 
   /** The other HSS may register a later SIM. */
   void onGoneBack(int row) {
     dueForGood.clear(row);
+    if (due.get(row)) {
+      onDueChanged(row);
+    }
   }
 
   /** Returns false if too many notices are owed to finish. */
@@ -121,6 +143,7 @@ final class Suspects {
         cutOff(entry, row, dueForGood.get(row));
         due.clear(row);
         dueForGood.clear(row);
+        onDueChanged(row);
       }
     }
     return true;

@@ -1013,11 +1013,15 @@ class AmfsTest {
     assertABarReachesALostAmf(ONE);
   }
 
+  /** That callback would drop the other phone. */
   @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the notices of the bar]")
-  void andOneWhoseCallbackDoesNot() {
-    assertABarReachesALostAmf(Amf.of(IMSI, ONE.guami(), "id1", "http://one/context-7/dereg"));
+  void butNotTheCallbackOfAnotherPhonesContext() {
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+    registerOther(1, Amf.of(IMSI, ONE.guami(), "id1", "http://one/context-7/dereg"));
+
+    user.put(subscriber(IMSI, NUMBER, 0, true));
+
+    assertThat(user.notices()).isEmpty();
   }
 
   @Test

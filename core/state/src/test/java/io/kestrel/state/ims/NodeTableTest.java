@@ -5,6 +5,8 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Uncancelled;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CopyOutcome;
@@ -37,55 +39,57 @@ class NodeTableTest {
    */
   private static final String TABLE =
       """
-      event                       | MME     | SCSCF | IP_SM_GW | AAA_SERVER | AMF     | SMSF
-      move                        | b xa    | b xa  | b        | b xa       | b xa    | b
-      leaving                     | -       | -     | -        | -          | -       | -
-      leaving of a former node    | b       | b     | b        | b          | b       | b
-      repeat after a move         | b       | b     | b        | b          | b       | b
-      repeat after four moves     | b       | b     | b        | b          | b       | b
-      late copy after a move      | b       | b     | b        | b          | b       | b
-      late copy after its leaving | -       | -     | -        | -          | -       | -
-      bar                         | a pa    | - xa  | -        | - xa       | - xa    | -
-      new keys                    | - xa    | - xa  | -        | - xa       | - xa    | -
-      new number                  | a pa    | - xa  | -        | a pa       | a pa    | a
-      swap                        | - xa    | - xa  | -        | - xa       | - xa    | -
-      deletion                    | - xa    | - xa  | -        | - xa       | - xa    | -
-      cancel                      | - xa    | a     | a        | a          | - xa    | a
-      edit                        | a pa    | a pa  | a        | a pa       | a pa    | a
-      edit, carried and undone    | a pa    | a pa  | a        | a pa       | a pa    | a
-      no 5G or Wi-Fi              | a pa    | a     | a        | - xa       | - xa    | -
-      undone deletion             | -       | -     | -        | -          | -       | -
-      folder                      | a       | a     | a        | a pa       | a pa    | a
-      folder, bar                 | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
-      file                        | -       | a     | -        | - pa       | - pa    | -
-      file, move                  | b       | b xa  | b        | b xa       | b xa    | b
-      file, a stranger's leaving  | -       | a     | -        | -          | -       | -
-      file, new keys              | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
-      lost, no 5G or Wi-Fi        | -       | -     | -        | - xc       | - xc    | -
-      lost, no roaming            | -       | -     | -        | - xc       | -       | -
-      lost, deletion              | - xa xc | -     | -        | - xc       | - xc    | -
-      lost, deletion, new node    | - xb    | -     | -        | - xb       | - xb    | -
-      waiver, bar                 | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
-      waiver, move, bar           | b pb    | - xb  | -        | - xb       | - xb    | -
-      waiver, finish, bar         | a pa    | - xa  | -        | - xa       | - xa    | -
-      migration, bar, Reset       | - xa xc | -     | -        | - xc       | - xc    | -
-      migration, Reset, new keys  | - xa xc | -     | -        | - xc       | - xc    | -
-      migration, ULR, bar, Reset  | b       | -     | -        | - xc       | - xc    | -
-      migration, ULR, keys, Reset | -       | -     | -        | - xc       | - xc    | -
-      migration, no 5G, Reset     | -       | -     | -        | - xc       | - xc    | -
-      ULR at another HSS          | -       | a     | a        | a          | -       | -
-      rollback                    | -       | a     | -        | -          | -       | -
-      rollback, move              | b xa    | b xa  | b        | b xa       | b xa    | b
-      rollback, new keys          | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
-      copied bar that holds       | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
-      copied bar and its lifting  | -       | - xa  | -        | -          | -       | -
-      unheard bar, lifted there   | -       | - xa  | -        | -          | -       | -
-      unheard keys, copy          | - xa xc | - xa  | -        | - xa xc    | - xa xc | -
-      going back, copied keys     | -       | - xa  | -        | -          | -       | -
-      forget                      | a       | a     | -        | -          | -       | -
-      refusing node, bar lifted   | a pa    | a     | a        | a          | a       | a
-      busy node, new keys         | - xa    | - xa  | -        | - xa       | - xa    | -
-      dead node, move, new keys   | b xa    | b xa  | b        | b xa       | b xa    | b
+      event                               | MME     | SCSCF   | IP_SM_GW | AAA_SERVER | AMF     | SMSF
+      move                                | b xa    | b xa    | b        | b xa       | b xa    | b
+      leaving                             | -       | -       | -        | -          | -       | -
+      leaving of a former node            | b       | b       | b        | b          | b       | b
+      repeat after a move                 | b       | b       | b        | b          | b       | b
+      repeat after four moves             | b       | b       | b        | b          | b       | b
+      late copy after a move              | b       | b       | b        | b          | b       | b
+      late copy after its leaving         | -       | -       | -        | -          | -       | -
+      bar                                 | a pa    | - xa    | -        | - xa       | - xa    | -
+      new keys                            | - xa    | - xa    | -        | - xa       | - xa    | -
+      new number                          | a pa    | - xa    | -        | a pa       | a pa    | a
+      swap                                | - xa    | - xa    | -        | - xa       | - xa    | -
+      deletion                            | - xa    | - xa    | -        | - xa       | - xa    | -
+      cancel                              | - xa    | a       | a        | a          | - xa    | a
+      edit                                | a pa    | a pa    | a        | a pa       | a pa    | a
+      edit, carried and undone            | a pa    | a pa    | a        | a pa       | a pa    | a
+      no 5G or Wi-Fi                      | a pa    | a       | a        | - xa       | - xa    | -
+      undone deletion                     | -       | -       | -        | -          | -       | -
+      folder                              | a       | a       | a        | a pa       | a pa    | a
+      folder, bar                         | - xa xc | - xa xc | -        | - xa xc    | - xa xc | -
+      file                                | -       | a       | -        | - pa       | - pa    | -
+      file, move                          | b       | b xa    | b        | b xa       | b xa    | b
+      file, a stranger's leaving          | -       | a       | -        | -          | -       | -
+      file, new keys                      | - xa xc | - xa xc | -        | - xa xc    | - xa xc | -
+      lost, no 5G or Wi-Fi                | -       | -       | -        | - xc       | - xc    | -
+      lost, no roaming                    | -       | -       | -        | - xc       | -       | -
+      lost, deletion                      | - xa xc | - xc    | -        | - xc       | - xc    | -
+      lost, deletion, new node            | - xb    | -       | -        | - xb       | - xb    | -
+      waiver, bar                         | - xa xc | - xa xc | -        | - xa xc    | - xa xc | -
+      waiver, move, bar                   | b pb    | - xb xc | -        | - xb       | - xb    | -
+      waiver, finish, bar                 | a pa    | - xa    | -        | - xa       | - xa    | -
+      migration, bar, Reset               | - xa xc | -       | -        | - xc       | - xc    | -
+      migration, Reset, new keys          | - xa xc | - xc    | -        | - xc       | - xc    | -
+      migration, ULR, bar, Reset          | b       | -       | -        | - xc       | - xc    | -
+      migration, ULR, keys, Reset         | -       | -       | -        | - xc       | - xc    | -
+      migration, no 5G, Reset             | -       | -       | -        | - xc       | - xc    | -
+      migration, ULR, bar, backup, Reset  | -       | -       | -        | - xc       | - xc    | -
+      migration, ULR, keys, backup, Reset | -       | -       | -        | - xc       | - xc    | -
+      ULR at another HSS                  | -       | a       | a        | a          | -       | -
+      rollback                            | -       | a       | -        | -          | -       | -
+      rollback, move                      | b xa    | b xa    | b        | b xa       | b xa    | b
+      rollback, new keys                  | - xa xc | - xa xc | -        | - xa xc    | - xa xc | -
+      copied bar that holds               | - xa xc | - xa    | -        | - xa xc    | - xa xc | -
+      copied bar and its lifting          | -       | - xa    | -        | -          | -       | -
+      unheard bar, lifted there           | -       | - xa    | -        | -          | -       | -
+      unheard keys, copy                  | - xa xc | - xa    | -        | - xa xc    | - xa xc | -
+      going back, copied keys             | -       | - xa    | -        | -          | -       | -
+      forget                              | a       | a       | -        | -          | -       | -
+      refusing node, bar lifted           | a pa    | a       | a        | a          | a       | a
+      busy node, new keys                 | - xa    | - xa    | -        | - xa       | - xa    | -
+      dead node, move, new keys           | b xa    | b xa    | b        | b xa       | b xa    | b
       """;
 
   private static final long OTHER = IMSI + 1;
@@ -247,6 +251,15 @@ class NodeTableTest {
                 ? saved
                 : saved.withImsData(saved.imsData().withDoubtedNodes()));
       }
+      case "backup" -> {
+        Answer.Page page = page();
+        restore(saved(), OneUser.empty());
+        for (Uncancelled owed : page.uncancelled()) {
+          if (owed.debt().cause().isOfUnseen()) {
+            user.succeed(new Maintenance.Renew(IMSI, owed.debt()));
+          }
+        }
+      }
       case "lost" -> restore(subscriber(IMSI, NUMBER, 0, false));
       case "new node" -> {
         user.succeed(new Maintenance.Suspect(0, List.of(Played.MME.host('b'))));
@@ -342,18 +355,20 @@ class NodeTableTest {
   }
 
   private Subscriber saved() {
-    return user.state()
-        .eps
-        .records
-        .scan(new Provision.Scan(0, 0, 1, true, true), _ -> 0)
-        .subscribers()
-        .getFirst()
-        .subscriber();
+    return page().subscribers().getFirst().subscriber();
+  }
+
+  private Answer.Page page() {
+    return user.state().eps.records.scan(new Provision.Scan(0, 0, 1, true, true), _ -> 0);
   }
 
   /** Into a new cluster. */
   private void restore(Subscriber saved) {
-    user = new OneUser();
+    restore(saved, new OneUser());
+  }
+
+  private void restore(Subscriber saved, OneUser cluster) {
+    user = cluster;
     user.put(saved);
     reset(List.of());
     registerOther();

@@ -5,6 +5,7 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Debt;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import io.kestrel.protocol.Absence;
@@ -603,15 +604,29 @@ class ServingNodesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/table-of-nodes.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the notices of the bar]")
   void andOneThatTheBackupLacks() {
     assertABarReachesTheScscf(true);
   }
 
   @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the old SIM's refresh]")
+  void itsRtrEndsAfterThreeSilences() {
+    assertABarReachesTheScscf(true);
+    for (int copy = 0; copy < 3; copy++) {
+      assertThat(user.owed()).hasSize(1);
+      user.answer(CopyOutcome.UNANSWERED);
+    }
+    assertThat(user.owed()).isEmpty();
+  }
+
+  @Test
+  void andHoldsNoPhoneBackMeanwhile() {
+    assertABarReachesTheScscf(true);
+    user.put(subscriber(IMSI, NUMBER, 0, false));
+    user.succeed(Played.SCSCF.registration(user, IMSI, 'a').getFirst());
+    assertThat(user.owed()).isEmpty();
+  }
+
+  @Test
   void anOldSimThatWeNeverSawIsNotRefreshedAfterAMarThatNobodyAnswers() {
     user.put(subscriber(IMSI, NUMBER, 1, false));
     user.succeed(user.mar(OneUser.FIRST));
@@ -619,8 +634,6 @@ class ServingNodesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the old SIM's refresh]")
   void norAfterARestore() {
     user.put(subscriber(IMSI, NUMBER, 1, false));
     assertThat(user.call(refresh(user))).isEqualTo(Refusal.BARRED.answer());
@@ -629,14 +642,23 @@ class ServingNodesTest {
     var restored = OneUser.empty();
 
     restored.put(saved);
+    page.uncancelled().stream()
+        .filter(owed -> owed.debt().cause() != Debt.Cause.CUT_OFF)
+        .forEach(owed -> restored.succeed(new Maintenance.Renew(IMSI, owed.debt())));
 
     assertRefusesARefresh(restored);
   }
 
   private static void assertRefusesARefresh(OneUser one) {
+    one.succeed(new Maintenance.Suspect(0, List.of()));
     assertThat(one.call(refresh(one)))
         .as("the old SIM's refresh")
-        .isInstanceOf(Answer.Refused.class);
+        .isEqualTo(ImsAnswer.Outcome.ERROR_IN_ASSIGNMENT_TYPE.answer());
+    assertThat(one.scscf()).isNull();
+    assertThat(one.owed()).extracting(Owed::target).containsExactly(OneUser.FIRST.host());
+    one.answer(CopyOutcome.ACCEPTED);
+    one.register(OneUser.FIRST);
+    one.succeed(refresh(one));
   }
 
   private static ImsRequest.Assign refresh(OneUser one) {

@@ -43,14 +43,14 @@ final class PeerRestorer {
   private final BackupFile.End end;
   private final ImsLosses ims;
   private final Consumer<String> warnings;
-  private final boolean takesDoubts;
+  private final boolean isFinalized;
   private Set<Long> setAside = Set.of();
 
   PeerRestorer(AdminClient api, BackupFile backup, Consumer<String> warnings) throws IOException {
     this.api = new Patience(api, warnings);
     this.backup = backup;
     this.warnings = warnings;
-    takesDoubts = Objects.requireNonNullElse(api.status().level(), 0) >= Level.V10.number();
+    isFinalized = Objects.requireNonNullElse(api.status().level(), 0) >= Level.V10.number();
     end = backup.end();
     ims = new ImsLosses(backup, end.facts().items(), end.facts().uncancelled());
   }
@@ -69,7 +69,7 @@ final class PeerRestorer {
     if (backup.choice() != null || data == null) {
       return ims.atLastScscf(row);
     }
-    return row.withImsData(takesDoubts ? data.withDoubtedNodes() : data.withNodes(List.of()));
+    return row.withImsData(isFinalized ? data.withDoubtedNodes() : data.withNodes(List.of()));
   }
 
   void run() throws IOException {
@@ -116,6 +116,7 @@ final class PeerRestorer {
     renew(
         end.facts().uncancelled().stream()
             .filter(owed -> owed.debt().cause() != Debt.Cause.NEW_DATA)
+            .filter(owed -> isFinalized || !owed.debt().cause().isOfUnseen())
             .filter(owed -> backup.choice() != null || !owed.debt().cause().isOfAMove()));
     renew(losses.stream());
     renew(ims.debts().stream());
