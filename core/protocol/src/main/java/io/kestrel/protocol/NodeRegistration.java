@@ -14,8 +14,10 @@ import io.kestrel.codec.MalformedException;
  * @param purged whether an AMF has said that it has dropped the phone
  * @param doubted whether the phone may have left it unseen, as since an old backup or at another
  *     HSS. It then gets every notice, but no answer names it. It needs level 10.
+ * @param radio that of an AMF's registration, and otherwise NR
  */
-public record NodeRegistration(Kind kind, Host host, long number, boolean purged, boolean doubted)
+public record NodeRegistration(
+    Kind kind, Host host, long number, boolean purged, boolean doubted, RatType radio)
     implements Encodable {
   /** A bit beside the kind. */
   private static final int DOUBTED = 1 << 7;
@@ -40,7 +42,7 @@ public record NodeRegistration(Kind kind, Host host, long number, boolean purged
   }
 
   public NodeRegistration(Kind kind, Host host, long number) {
-    this(kind, host, number, false, false);
+    this(kind, host, number, false, false, RatType.NR);
   }
 
   public static NodeRegistration ofAmf(Amf amf, int abroad) {
@@ -48,11 +50,15 @@ public record NodeRegistration(Kind kind, Host host, long number, boolean purged
   }
 
   public NodeRegistration withPurged(boolean other) {
-    return other == purged ? this : new NodeRegistration(kind, host, number, other, doubted);
+    return other == purged ? this : new NodeRegistration(kind, host, number, other, doubted, radio);
   }
 
   public NodeRegistration withDoubt(boolean other) {
-    return other == doubted ? this : new NodeRegistration(kind, host, number, purged, other);
+    return other == doubted ? this : new NodeRegistration(kind, host, number, purged, other, radio);
+  }
+
+  public NodeRegistration withRadio(RatType other) {
+    return other == radio ? this : new NodeRegistration(kind, host, number, purged, doubted, other);
   }
 
   public static NodeRegistration ofAaa(Host host) {
@@ -65,19 +71,18 @@ public record NodeRegistration(Kind kind, Host host, long number, boolean purged
       throw MalformedException.unknown("kind of node", first);
     }
     Kind kind = KINDS[first & ~DOUBTED];
+    Host host = Host.decode(in);
+    long number = in.getLong();
+    int last = kind == Kind.AMF ? in.getByte() : 0;
     return new NodeRegistration(
-        kind,
-        Host.decode(in),
-        in.getLong(),
-        kind == Kind.AMF && in.getBoolean(),
-        (first & DOUBTED) != 0);
+        kind, host, number, RatType.flagIn(last), (first & DOUBTED) != 0, RatType.in(last));
   }
 
   @Override
   public void encode(Encoder out) {
     out.putByte(kind.ordinal() | (doubted ? DOUBTED : 0)).put(host).putLong(number);
     if (kind == Kind.AMF) {
-      out.putBoolean(purged);
+      out.putByte(radio.beside(purged));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -73,15 +74,25 @@ public sealed interface UdmRequest extends ServingRequest {
    * @param dual whether the MME is to stay registered, as it does without N26
    */
   record RegisterAmf(
-      long imsi, Amf amf, int abroad, int ratRestriction, boolean initial, boolean dual, Sent sent)
+      long imsi, Amf amf, int abroad, int ratRestriction, boolean initial, boolean dual, RatType radio, Sent sent)
       implements Write {
+    public RegisterAmf(
+        long imsi, Amf amf, int abroad, int ratRestriction, boolean initial, boolean dual, Sent sent) {
+      this(imsi, amf, abroad, ratRestriction, initial, dual, RatType.NR, sent);
+    }
+
+    @Override
+    public Level level() {
+      return radio == RatType.NR ? Level.V9 : Level.V10;
+    }
+
     public RegisterAmf by(Amf other) {
-      return new RegisterAmf(imsi, other, abroad, ratRestriction, initial, dual, sent);
+      return new RegisterAmf(imsi, other, abroad, ratRestriction, initial, dual, radio, sent);
     }
 
     @Override
     public RegisterAmf with(Sent other) {
-      return new RegisterAmf(imsi, amf, abroad, ratRestriction, initial, dual, other);
+      return new RegisterAmf(imsi, amf, abroad, ratRestriction, initial, dual, radio, other);
     }
 
     @Override
@@ -90,14 +101,14 @@ public sealed interface UdmRequest extends ServingRequest {
     }
 
     public static RegisterAmf decode(Decoder in) {
+      long imsi = in.getLong();
+      var amf = new Amf(in.getString(), in.getString(), in.getString(), in.getString());
+      int abroad = in.getInt();
+      int ratRestriction = in.getInt();
+      boolean initial = in.getBoolean();
+      int last = in.getByte();
       return new RegisterAmf(
-          in.getLong(),
-          new Amf(in.getString(), in.getString(), in.getString(), in.getString()),
-          in.getInt(),
-          in.getInt(),
-          in.getBoolean(),
-          in.getBoolean(),
-          Sent.decode(in));
+          imsi, amf, abroad, ratRestriction, initial, RatType.flagIn(last), RatType.in(last), Sent.decode(in));
     }
 
     @Override
@@ -112,7 +123,7 @@ public sealed interface UdmRequest extends ServingRequest {
           .putInt(abroad)
           .putInt(ratRestriction)
           .putBoolean(initial)
-          .putBoolean(dual)
+          .putByte(radio.beside(dual))
           .put(sent);
     }
   }

@@ -9,17 +9,18 @@ import java.util.TreeMap;
 final class RatTypes {
   private static final Map<String, Integer> DENIED_BY =
       new TreeMap<>(
-          Map.of(
-              "NR", Syntax.RATS.bitsOf("nr"),
-              "NR_REDCAP", Syntax.RATS.bitsOf("nr,nr-redcap"),
-              "NR_EREDCAP", Syntax.RATS.bitsOf("nr,nr-eredcap"),
-              "NR_LEO", Syntax.RATS.bitsOf("nr-leo"),
-              "NR_MEO", Syntax.RATS.bitsOf("nr-meo"),
-              "NR_GEO", Syntax.RATS.bitsOf("nr-geo"),
-              "NR_OTHER_SAT", Syntax.RATS.bitsOf("nr-othersat"),
-              "EUTRA", Syntax.RATS.bitsOf("wb-eutran,wb-eutran-except-lte-m"),
-              "NBIOT", Syntax.RATS.bitsOf("nb-iot"),
-              "LTE-M", Syntax.RATS.bitsOf("wb-eutran,lte-m")));
+          Map.ofEntries(
+              denied("NR", "nr"),
+              denied("NR_U", "nr"),
+              denied("NR_REDCAP", "nr,nr-redcap"),
+              denied("NR_EREDCAP", "nr,nr-eredcap"),
+              denied("NR_LEO", "nr-leo"),
+              denied("NR_MEO", "nr-meo"),
+              denied("NR_GEO", "nr-geo"),
+              denied("NR_OTHER_SAT", "nr-othersat"),
+              denied("EUTRA", "wb-eutran,wb-eutran-except-lte-m"),
+              denied("NBIOT", "nb-iot"),
+              denied("LTE-M", "wb-eutran,lte-m")));
 
   private RatTypes() {}
 
@@ -31,5 +32,9 @@ final class RatTypes {
     return DENIED_BY.keySet().stream()
         .filter(rat -> (restrictionsOf(rat) & restrictions) != 0)
         .toList();
+  }
+
+  private static Map.Entry<String, Integer> denied(String ratType, String by) {
+    return Map.entry(ratType, Syntax.RATS.bitsOf(by));
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.udm;
 
 import static io.kestrel.udm.CommonData.required;
 
+import io.kestrel.protocol.RatType;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Answer;
@@ -130,6 +131,7 @@ final class Uecm {
             restrictions,
             asked.initial,
             asked.dual,
+            world.isAt(Level.V10) ? RatType.of(asked.ratType) : RatType.NR,
             senders.of(exchange.request, amf.guami()));
     register(exchange, request, out -> put(out, imsi, amf, asked.ratType));
   }
@@ -159,8 +161,7 @@ final class Uecm {
             exchange.end(
                 HttpResponse.ok(
                     JsonOut.ofObject(out -> {
-                      // The schema demands a radio, and we keep none.
-                      put(out, exchange.imsi, Amf.of(registered.host()), "NR");
+                      put(out, exchange.imsi, Amf.of(registered.host()), registered.radio().text());
                       out.put("purgeFlag", registered.purged());
                     }))));
   }

@@ -2,6 +2,7 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.protocol.RatType;
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
@@ -137,6 +138,7 @@ public record ImsDataSpec(
       @Nullable String callback,
       @Nullable String dataCallback,
       @Nullable String roamingIn,
+      @Nullable String ratType,
       @Nullable Boolean purged,
       @Nullable Boolean doubted) {
     static Node of(NodeRegistration node) {
@@ -149,6 +151,7 @@ public record ImsDataSpec(
             node.host().name(),
             node.host().realm(),
             digits,
+            null,
             null,
             null,
             null,
@@ -167,6 +170,7 @@ public record ImsDataSpec(
           amf.callback(),
           dataCallback,
           digits,
+          node.radio() == RatType.NR ? null : node.radio().text(),
           node.purged(),
           doubted);
     }
@@ -201,7 +205,7 @@ public record ImsDataSpec(
           roamingIn == null
               ? Digits.NONE
               : Digits.pack(matching("roamingIn", roamingIn, "\\d{5,6}"));
-      return NodeRegistration.ofAmf(amf, (int) abroad).withPurged(Objects.equals(purged, true));
+      return NodeRegistration.ofAmf(amf, (int) abroad).withRadio(ratType == null ? RatType.NR : RatType.of(ratType)).withPurged(Objects.equals(purged, true));
     }
   }
 

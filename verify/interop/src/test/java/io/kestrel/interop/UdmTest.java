@@ -175,10 +175,6 @@ class UdmTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/amf-registration-shows-a-false-radio.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the radio]")
   void aReadOfARegistrationShowsItsRadio() throws Exception {
     Phone phone = provision("0000000006");
     String body =

@@ -37,6 +37,8 @@ class AmfBackupTest {
               "http://amf.example/{supi}/data",
               "roamingIn",
               "20801",
+              "ratType",
+              "LTE-M",
               "purged",
               true),
           Map.of("kind", "smsf", "host", "smsf.example", "realm", "example"));

@@ -162,12 +162,13 @@ public final class Amfs implements OtherCore, NodeRules {
 
   Answer register(Applying entry, int row, UdmRequest.RegisterAmf put) {
     NodeRegistration former = table.node(row);
-    var node = NodeRegistration.ofAmf(withKnownCallback(put.amf(), former), put.abroad());
+    var node = NodeRegistration.ofAmf(withKnownCallback(put.amf(), former), put.abroad()).withRadio(put.radio());
     boolean changesNothing =
         former != null
             && !former.purged()
             && !former.doubted()
             && former.number() == node.number()
+            && former.radio() == node.radio()
             && Amf.of(former.host()).withDataCallback("").equals(put.amf().withDataCallback(""))
             && (put.dual() || eps.servingMme(row) == null);
     Refusal refusal =
@@ -272,6 +273,7 @@ public final class Amfs implements OtherCore, NodeRules {
         entry,
         row,
         NodeRegistration.ofAmf(subscribed, abroad(node))
+            .withRadio(node.radio())
             .withPurged(node.purged())
             .withDoubt(node.doubted()));
     return Answer.DONE;

@@ -1,5 +1,6 @@
 package io.kestrel.state.table;
 
+import io.kestrel.protocol.Digits;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -53,7 +54,7 @@ public final class ServingTable {
   private final Catalogue<NodeRegistration> nodes =
       new Catalogue<>(
           MAX_NODES,
-          node -> node.host().fingerprint() + node.number(),
+          node -> node.host().fingerprint() + node.number() + ((long) node.radio().ordinal() << Digits.BITS),
           same -> same,
           new PeerKeys());
 

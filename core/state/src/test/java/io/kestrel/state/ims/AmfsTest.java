@@ -8,6 +8,7 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.RatType;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Agreement;
@@ -72,6 +73,20 @@ class AmfsTest {
 
     assertThat(user.notices()).containsExactly(told("two", Reason.UE_INITIAL_REGISTRATION));
     assertThat(stored()).isEqualTo(ONE);
+  }
+
+  @Test
+  void eachPhoneOfAnAmfKeepsItsRadio() {
+    registerOther(1, ONE);
+    user.succeed(new UdmRequest.RegisterAmf(IMSI, ONE, 0, 0, true, true, RatType.NBIOT, prompt()));
+    user.succeed(subscription());
+    user.succeed(purge(ONE));
+    user.reload();
+
+    assertThat(node().radio()).isEqualTo(RatType.NBIOT);
+    assertThat(node().purged()).isTrue();
+    assertThat(user.state().serving.amfs.of(user.state().subscribers.find(IMSI + 1)))
+        .isEqualTo(NodeRegistration.ofAmf(ONE, 0));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.protocol.RatType;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
@@ -67,9 +68,17 @@ final class PeerRestorer {
   Subscriber atLastNodes(Subscriber row) {
     ImsData data = row.imsData();
     if (backup.choice() != null || data == null) {
-      return ims.atLastScscf(row);
+      return withoutNewerFields(ims.atLastScscf(row));
     }
     return row.withImsData(isFinalized ? data.withDoubtedNodes() : data.withNodes(List.of()));
+  }
+
+  private Subscriber withoutNewerFields(Subscriber row) {
+    ImsData data = row.imsData();
+    return isFinalized || data == null
+        ? row
+        : row.withImsData(
+            data.withNodes(data.nodes().stream().map(node -> node.withRadio(RatType.NR)).toList()));
   }
 
   void run() throws IOException {

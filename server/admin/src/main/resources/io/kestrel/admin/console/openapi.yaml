@@ -1139,6 +1139,7 @@ components:
           callback: {type: string, description: "Where an AMF's deregistration goes, with {supi} for the subscriber"}
           dataCallback: {type: string, description: The same for changes of data}
           roamingIn: {type: string, description: "The MCC and MNC of an AMF's network, unless that is the subscriber's own"}
+          ratType: {type: string, description: "The radio of an AMF's registration, unless that is NR"}
           purged: {type: boolean, description: Whether an AMF has dropped the phone}
     RepositoryData:
       type: array
