@@ -1,5 +1,8 @@
 package io.kestrel.udm;
 
+import io.kestrel.protocol.Answer;
+import java.util.function.LongSupplier;
+import java.time.Instant;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.Subscription;
@@ -52,8 +55,10 @@ final class Sdm {
 
   private final Surroundings world;
   private final Senders senders;
+  private final LongSupplier wallMillis;
 
-  Sdm(Surroundings world, Senders senders) {
+  Sdm(Surroundings world, Senders senders, LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
     this.world = world;
     this.senders = senders;
   }
@@ -114,25 +119,16 @@ final class Sdm {
 
   /**
    * Only the registered AMF hears of changes, for as long as it is registered. Any other caller
-   * would fail the phone on an error, so it is accepted too. No id names any state.
+   * would fail the phone on an error, so it is accepted too, and another AMF is told that its subscription has expired. No id names any state.
    */
   void subscribe(Exchange exchange) {
     var asked = JsonIn.readObject(exchange.request.body(), new Asked());
     String id = CommonData.required(asked.instanceId, "nfInstanceId");
-    HttpResponse created =
-        HttpResponse.created(
-            exchange.uri() + "/" + id,
-            JsonOut.ofObject(out ->
-                out.put("nfInstanceId", id)
-                    .put("implicitUnsubscribe", true)
-                    .put("callbackReference", asked.callback)
-                    .put("monitoredResourceUris", asked.resources)
-                    .put("subscriptionId", id)));
     if (asked.callback.isEmpty()
         || !exchange.caller.has(NfRole.AMF)
         || (!asked.resources.isEmpty()
             && asked.resources.stream().noneMatch(WITH_AM_DATA.asPredicate()))) {
-      exchange.end(created);
+      exchange.end(created(exchange, asked, ""));
       return;
     }
     world.requireAllowed(asked.callback);
@@ -141,7 +137,23 @@ final class Sdm {
         new UdmRequest.Subscribe(
             exchange.imsi, id, asked.callback, senders.of(exchange.request, id)),
         Refusal.NOT_SERVING_NODE,
-        _ -> exchange.end(created));
+        answer -> {
+          boolean stored = !(answer instanceof Answer.Refused);
+          String expires = stored ? "" : Instant.ofEpochMilli(wallMillis.getAsLong()).toString();
+          exchange.end(created(exchange, asked, expires));
+        });
+  }
+
+  private static HttpResponse created(Exchange exchange, Asked asked, String expires) {
+    return HttpResponse.created(
+        exchange.uri() + "/" + asked.instanceId,
+        JsonOut.ofObject(out ->
+            out.put("nfInstanceId", asked.instanceId)
+                .put("implicitUnsubscribe", true)
+                .put("expires", expires)
+                .put("callbackReference", asked.callback)
+                .put("monitoredResourceUris", asked.resources)
+                .put("subscriptionId", asked.instanceId)));
   }
 
   private void read(Exchange exchange, BiConsumer<SubscriptionData, JsonOut> value) {

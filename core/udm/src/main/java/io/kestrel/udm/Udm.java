@@ -74,7 +74,7 @@ public final class Udm implements FrontEnd {
     this.speaksForProcess = speaksForProcess;
     var senders = new Senders(seat.wallMillis(), random);
     uecm = new Uecm(world, senders);
-    sdm = new Sdm(world, senders);
+    sdm = new Sdm(world, senders, seat.wallMillis());
     callbacks = new Callbacks(world);
     connection = random.nextLong(1, 1L << 60);
     ueau = new Ueau(world);

@@ -6,6 +6,7 @@ import static io.kestrel.udm.Rig.parse;
 import static io.kestrel.udm.Rig.subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
@@ -169,6 +170,18 @@ class SdmTest {
     rig.caller = Nf.certified(List.of("smf.example"), "");
     assertThat(rig.ask("POST", SDM + "/sdm-subscriptions", body).response.status()).isEqualTo(201);
     assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void anAmfThatIsNotTheRegisteredOneIsToldThatItsSubscriptionIsOver() {
+    var ofRegistered = subscribe(SDM, CALLBACK, "/am-data");
+    rig.reply(Answer.DONE);
+    var ofOther = subscribe(SDM, CALLBACK, "/am-data");
+    rig.reply(Refusal.NOT_SERVING_NODE.answer());
+
+    assertThat(Rig.parse(ofRegistered.response.body()).has("expires")).isFalse();
+    assertThat(Instant.parse(Rig.parse(ofOther.response.body()).path("expires").asText()))
+        .isEqualTo(Instant.ofEpochMilli(rig.wallMillis()));
   }
 
   @Test
