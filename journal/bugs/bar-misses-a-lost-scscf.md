@@ -8,8 +8,8 @@
 
 **Fix.** From level 10, while track of a subscriber is lost, a bar, new keys or a deletion goes to every S-CSCF that its partition knows. That RTR is marked as unsure. It holds no MAR back, and ends after three silences.
 
-**What is left.** An S-CSCF that serves nobody in the partition at that time is not told later, as an AMF is.
+**What is left.** An S-CSCF that serves nobody in the partition at that time is not told later, as an AMF is. None is told while the partition owes 50,000 notices.
 
-**Test.** `ServingNodesTest.andOneThatTheBackupLacks` and the two after it, and the S-CSCF's column of `NodeTableTest`, with a planted bug.
+**Test.** `ServingNodesTest.andOneThatTheBackupLacks` and the three after it, and the S-CSCF's column of `NodeTableTest`, with a planted bug.
 
 **Cost.** Until `hss reset --finish`, each such write sends up to three RTRs to each S-CSCF. A silent one holds a SAR on another connection back for up to 12 s.

@@ -1,9 +1,9 @@
 package io.kestrel.protocol;
 
-import io.kestrel.codec.Level;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 
 /** A request of a 5G core (TS 29.503). It needs level 9. */
 public sealed interface UdmRequest extends ServingRequest {
@@ -74,10 +74,23 @@ public sealed interface UdmRequest extends ServingRequest {
    * @param dual whether the MME is to stay registered, as it does without N26
    */
   record RegisterAmf(
-      long imsi, Amf amf, int abroad, int ratRestriction, boolean initial, boolean dual, RatType radio, Sent sent)
+      long imsi,
+      Amf amf,
+      int abroad,
+      int ratRestriction,
+      boolean initial,
+      boolean dual,
+      RatType radio,
+      Sent sent)
       implements Write {
     public RegisterAmf(
-        long imsi, Amf amf, int abroad, int ratRestriction, boolean initial, boolean dual, Sent sent) {
+        long imsi,
+        Amf amf,
+        int abroad,
+        int ratRestriction,
+        boolean initial,
+        boolean dual,
+        Sent sent) {
       this(imsi, amf, abroad, ratRestriction, initial, dual, RatType.NR, sent);
     }
 
@@ -108,7 +121,14 @@ public sealed interface UdmRequest extends ServingRequest {
       boolean initial = in.getBoolean();
       int last = in.getByte();
       return new RegisterAmf(
-          imsi, amf, abroad, ratRestriction, initial, RatType.flagIn(last), RatType.in(last), Sent.decode(in));
+          imsi,
+          amf,
+          abroad,
+          ratRestriction,
+          initial,
+          RatType.flagIn(last),
+          RatType.in(last),
+          Sent.decode(in));
     }
 
     @Override

@@ -1,9 +1,8 @@
 package io.kestrel.state;
 
-import io.kestrel.protocol.Debt;
-import java.util.stream.Stream;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -28,6 +27,7 @@ import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /** Everything that the three replicas of a partition agree on. */
 public final class PartitionState {

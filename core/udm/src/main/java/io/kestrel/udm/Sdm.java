@@ -1,8 +1,6 @@
 package io.kestrel.udm;
 
 import io.kestrel.protocol.Answer;
-import java.util.function.LongSupplier;
-import java.time.Instant;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.Subscription;
@@ -12,12 +10,14 @@ import io.kestrel.udm.http.JsonIn;
 import io.kestrel.udm.http.JsonOut;
 import io.kestrel.udm.http.Problem;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /** Nudm_SDM (TS 29.503 5.2): a phone's subscription, and word of its changes. */
@@ -119,7 +119,8 @@ final class Sdm {
 
   /**
    * Only the registered AMF hears of changes, for as long as it is registered. Any other caller
-   * would fail the phone on an error, so it is accepted too, and another AMF is told that its subscription has expired. No id names any state.
+   * would fail the phone on an error, so it is accepted too, and another AMF is told that its
+   * subscription has expired. No id names any state.
    */
   void subscribe(Exchange exchange) {
     var asked = JsonIn.readObject(exchange.request.body(), new Asked());

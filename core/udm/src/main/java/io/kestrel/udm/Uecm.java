@@ -2,7 +2,6 @@ package io.kestrel.udm;
 
 import static io.kestrel.udm.CommonData.required;
 
-import io.kestrel.protocol.RatType;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Answer;
@@ -10,6 +9,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.PdnGateway;
+import io.kestrel.protocol.RatType;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.Syntax;
 import io.kestrel.protocol.UdmRequest;

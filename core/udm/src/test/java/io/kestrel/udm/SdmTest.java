@@ -6,7 +6,6 @@ import static io.kestrel.udm.Rig.parse;
 import static io.kestrel.udm.Rig.subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
@@ -19,6 +18,7 @@ import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Syntax;
 import io.kestrel.protocol.UdmRequest;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

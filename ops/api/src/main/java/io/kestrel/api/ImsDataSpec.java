@@ -2,7 +2,6 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.protocol.RatType;
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.RatType;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.ShSubscription;
@@ -205,7 +205,9 @@ public record ImsDataSpec(
           roamingIn == null
               ? Digits.NONE
               : Digits.pack(matching("roamingIn", roamingIn, "\\d{5,6}"));
-      return NodeRegistration.ofAmf(amf, (int) abroad).withRadio(ratType == null ? RatType.NR : RatType.of(ratType)).withPurged(Objects.equals(purged, true));
+      return NodeRegistration.ofAmf(amf, (int) abroad)
+          .withRadio(ratType == null ? RatType.NR : RatType.of(ratType))
+          .withPurged(Objects.equals(purged, true));
     }
   }
 

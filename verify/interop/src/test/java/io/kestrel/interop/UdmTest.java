@@ -22,7 +22,6 @@ import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
 import io.kestrel.lab.Ports;
 import io.kestrel.operator.TraceCommand;
-import io.kestrel.testing.FailsOnlyWith;
 import io.kestrel.udm.NfRole;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * curl is the 5G core, and nghttpd its AMFs' callbacks and its NRF. The lab is this class's own,

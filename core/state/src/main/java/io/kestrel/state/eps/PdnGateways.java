@@ -40,8 +40,8 @@ final class PdnGateways {
   private final EpsPart state;
 
   /**
-   * By row: the indexes of the last report or accepted notice and of the last removal, and the gateways, oldest first.
-   * From level 10, the index of each gateway's last report follows.
+   * By row: the indexes of the last report or accepted notice and of the last removal, and the
+   * gateways, oldest first. From level 10, the index of each gateway's last report follows.
    */
   private final Blobs lists;
 

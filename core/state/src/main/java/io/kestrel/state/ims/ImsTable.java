@@ -35,7 +35,10 @@ final class ImsTable {
   /** Whether an SAA may have been on its way at the last MAR or SAR. */
   private static final Column ANSWERING = SEQ.next(1);
 
-  /** Whether the identities, or the SIM of an unseen S-CSCF, have changed since the last registration. */
+  /**
+   * Whether the identities, or the SIM of an unseen S-CSCF, have changed since the last
+   * registration.
+   */
   private static final Column RENAMED = ANSWERING.next(1);
 
   /** The entry of the last MAR or SAR. */

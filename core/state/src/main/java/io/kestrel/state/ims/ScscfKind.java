@@ -1,10 +1,11 @@
 package io.kestrel.state.ims;
 
-import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.part.NodeKind;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +22,9 @@ final class ScscfKind implements NodeKind {
   @Override
   public void onChanged(Applying entry, int row) {
     state.scscfNotices.review(entry, row);
-    if (state.hasService(row) && state.isBarred(row)) {
+    if (state.hasService(row)
+        && state.isBarred(row)
+        && state.eps.statusOf(row) != SimStatus.STOCK) {
       state.unseen.cutOff(entry, row, Withdrawn.NOTHING);
     }
   }

@@ -1,9 +1,9 @@
 package io.kestrel.state.ims;
 
-import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsProfile;
+import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.state.entry.Applying;
@@ -19,6 +19,9 @@ import java.util.List;
  * migration. Its rules came with level 10.
  */
 public final class UnseenScscfs {
+  /** Silent ones end slowly, and must leave room for the cancels of MMEs. */
+  private static final int MAX_NOTICES = OwedNotices.MAX_FOR_SUSPECTS / 2;
+
   private final ImsPart state;
 
   UnseenScscfs(ImsPart state) {
@@ -30,6 +33,9 @@ public final class UnseenScscfs {
    * to have had the old one, only a first registration lets refreshes pass again.
    */
   void onSimEnded(Applying entry, int row) {
+    if (state.subscribers.has(row, SubscriberTable.Flag.PROVISIONED) && !state.hasService(row)) {
+      return;
+    }
     if (state.scscfNotices.rtrs(row).stream().allMatch(rtr -> rtr.has(Owed.UNSURE))) {
       state.table.refuseRefreshes(row);
     }
@@ -52,7 +58,7 @@ public final class UnseenScscfs {
 
   /** While track of the subscriber is lost, each S-CSCF that the partition knows gets an RTR. */
   void cutOff(Applying entry, int row, Withdrawn marks) {
-    if (!state.eps.mayHaveLostTrack(row) || state.notices.size() >= OwedNotices.MAX_FOR_SUSPECTS) {
+    if (!state.eps.mayHaveLostTrack(row) || state.notices.size() >= MAX_NOTICES) {
       return;
     }
     for (Scscf scscf : state.table.scscfs()) {
@@ -63,8 +69,8 @@ public final class UnseenScscfs {
   }
 
   /**
-   * A refresh that must not pass has shown who holds the registration. Until that has dropped it, it
-   * takes the rightful phone's attempts for refreshes too.
+   * A refresh that must not pass has shown who holds the registration. Until that has dropped it,
+   * it takes the rightful phone's attempts for refreshes too.
    */
   void onRefusedRefresh(Applying entry, int row, Scscf sender) {
     if (!state.eps.mayHaveLostTrack(row)) {
@@ -99,11 +105,6 @@ public final class UnseenScscfs {
   /** A subscriber that is gone may have had any. */
   private List<ImsService.Domains> domainsOf(int row) {
     ImsProfile profile = state.profileOf(row);
-    if (profile != null) {
-      return List.of(profile.service().domains());
-    }
-    return state.subscribers.has(row, SubscriberTable.Flag.PROVISIONED)
-        ? List.of()
-        : state.table.knownDomains();
+    return profile == null ? state.table.knownDomains() : List.of(profile.service().domains());
   }
 }

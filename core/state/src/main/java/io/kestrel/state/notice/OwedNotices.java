@@ -8,7 +8,6 @@ import static io.kestrel.codec.Level.V7;
 import static io.kestrel.codec.Level.V8;
 import static io.kestrel.state.notice.NoticeTable.NONE;
 
-import java.util.function.BiConsumer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;

@@ -162,7 +162,9 @@ public final class Amfs implements OtherCore, NodeRules {
 
   Answer register(Applying entry, int row, UdmRequest.RegisterAmf put) {
     NodeRegistration former = table.node(row);
-    var node = NodeRegistration.ofAmf(withKnownCallback(put.amf(), former), put.abroad()).withRadio(put.radio());
+    var node =
+        NodeRegistration.ofAmf(withKnownCallback(put.amf(), former), put.abroad())
+            .withRadio(put.radio());
     boolean changesNothing =
         former != null
             && !former.purged()

@@ -1,10 +1,10 @@
 package io.kestrel.state.serving;
 
-import io.kestrel.protocol.Debt;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingRequest;

@@ -1,6 +1,5 @@
 package io.kestrel.state.serving;
 
-import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Amf;
@@ -8,6 +7,7 @@ import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.table.SubscriberTable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

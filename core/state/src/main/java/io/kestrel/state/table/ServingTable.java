@@ -1,10 +1,10 @@
 package io.kestrel.state.table;
 
-import io.kestrel.protocol.Digits;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Amf;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.part.Chunks;
@@ -54,7 +54,10 @@ public final class ServingTable {
   private final Catalogue<NodeRegistration> nodes =
       new Catalogue<>(
           MAX_NODES,
-          node -> node.host().fingerprint() + node.number() + ((long) node.radio().ordinal() << Digits.BITS),
+          node ->
+              node.host().fingerprint()
+                  + node.number()
+                  + ((long) node.radio().ordinal() << Digits.BITS),
           same -> same,
           new PeerKeys());
 

@@ -8,7 +8,6 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.protocol.RatType;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Agreement;
@@ -31,6 +30,7 @@ import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.RatType;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;

@@ -5,7 +5,6 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.protocol.Uncancelled;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
@@ -21,6 +20,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Owed;
 import java.util.List;

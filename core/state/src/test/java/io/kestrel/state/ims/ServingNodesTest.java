@@ -5,15 +5,13 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.protocol.Debt;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsAnswer;
@@ -43,6 +41,8 @@ import io.kestrel.state.notice.Owed;
 import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What every kind of serving node gets, shown on the IP-SM-GW and the AAA server. */
@@ -554,6 +554,22 @@ class ServingNodesTest {
     assertThat(user.owed()).singleElement().matches(owed -> owed.kind().isRtr());
   }
 
+  @Test
+  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the refused RTR]")
+  void norDoesARestore() {
+    registerTheNewSimPastARefusedRtr(Played.AAA_SERVER);
+    var page = user.state().eps.records.scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0);
+    var restored = OneUser.empty();
+
+    restored.put(page.subscribers().getFirst().subscriber());
+    page.uncancelled().stream()
+        .filter(owed -> owed.debt().cause() != Debt.Cause.CUT_OFF)
+        .forEach(owed -> restored.succeed(new Maintenance.Renew(IMSI, owed.debt())));
+
+    assertThat(restored.notices()).as("the refused RTR").contains(TERMINATED);
+  }
+
   private void registerTheNewSimPastARefusedRtr(Played server) {
     server.register(user, IMSI, 'a');
     user.put(subscriber(IMSI, NUMBER, 1, false));
@@ -606,6 +622,21 @@ class ServingNodesTest {
   @Test
   void andOneThatTheBackupLacks() {
     assertABarReachesTheScscf(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/bar-misses-a-lost-scscf.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the notices of the bar]")
+  void andOneThatShowsItselfOnlyLater() {
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+    user.put(subscriber(IMSI, NUMBER, 0, true));
+    user.put(subscriber(IMSI + 1, NUMBER + 1, 0, false));
+
+    Played.SCSCF.register(user, IMSI + 1, 'a');
+
+    assertThat(user.owed()).as("the notices of the bar").isNotEmpty();
   }
 
   @Test

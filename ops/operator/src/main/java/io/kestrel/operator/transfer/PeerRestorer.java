@@ -1,6 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.protocol.RatType;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
@@ -13,6 +12,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.RatType;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
