@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.codec.Invariant;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.overload.Admission;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks {@link Admission} about each request that we would serve, and writes the refusals. */
 final class Doorway {
+
+  private static final int GLANCED_AT_ONCE = 8;
 
   private final MessageWriter out = new MessageWriter();
   private final Glance glance = new Glance();
@@ -91,9 +94,37 @@ final class Doorway {
 
   /** As the other {@code setsAside}, for a request that has a precedent. */
   boolean setsAside(Precedent like, Message request, Arrival arrival) {
-    return admission.isInDoubt(like.work, arrival)
+    if (!admission.isInDoubt(like.work, arrival) || !mayGoByGlance()) {
+      return false;
+    }
+    boolean admitted = admits(like, Digits.NONE, request, arrival);
+    if (arrival.waits() && !arrival.isHeldUp() && glancesAtRun(like, request)) {
+      setAlikeAside(like, request, arrival);
+    }
+    return !admitted;
+  }
+
+  /** Those that follow a request which waits cannot start either, so a glance is enough. */
+  private void setAlikeAside(Precedent like, Message request, Arrival arrival) {
+    for (int count; (count = glance.countAlike(request, GLANCED_AT_ONCE)) > 1; ) {
+      for (; count > 1; count--) {
+        glance.moveOn(request, 1);
+        boolean starts = judge(like.link, like.origin, like.work, request, null, arrival.renew());
+        Invariant.check(!starts, "no request passes one that waits");
+        if (!arrival.waits()) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Whether the next request may be like this one, and both be refused by a glance. */
+  private boolean glancesAtRun(Precedent like, Message request) {
+    return !like.offersDoic
+        && mayBeOneOfMany(like.link, request)
         && mayGoByGlance()
-        && !admits(like, Digits.NONE, request, arrival);
+        && glance.at(request)
+        && glance.isPlain();
   }
 
   /** As the other {@code admits}. The subscriber is for traces. */
@@ -183,7 +214,7 @@ final class Doorway {
         work,
         request,
         result,
-        echoed == null && isOneOfMany(link, request, arrival) ? repeats : null,
+        echoed == null && arrival.isExcess() && mayBeOneOfMany(link, request) ? repeats : null,
         echoed != null && echoed.offersDoic(),
         arrival);
   }
@@ -207,11 +238,7 @@ final class Doorway {
     PackedEnvelope.endAnswer(out, packed, 0);
     peers.traces().offer(subscriber, like.link.host(), false, out.array(), 0);
     boolean goesOn =
-        !like.offersDoic
-            && isOneOfMany(like.link, request, arrival)
-            && mayGoByGlance()
-            && glance.at(request)
-            && glance.isPlain();
+        arrival.isExcess() && glancesAtRun(like, request);
     send(like.link, like.work, request, result, goesOn ? repeats : null, like.offersDoic, arrival);
   }
 
@@ -225,8 +252,8 @@ final class Doorway {
     return hasNoOtherWay ? request.command().overloadResult() : busy;
   }
 
-  private static boolean isOneOfMany(PeerLink link, Message request, Arrival arrival) {
-    return arrival.isExcess() && Glance.mayHaveNextAlike(request) && !link.isRelay();
+  private static boolean mayBeOneOfMany(PeerLink link, Message request) {
+    return Glance.mayHaveNextAlike(request) && !link.isRelay();
   }
 
   /**

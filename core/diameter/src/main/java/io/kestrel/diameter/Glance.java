@@ -83,21 +83,31 @@ public final class Glance {
   }
 
   /**
-   * Finds the run of this request and those that follow it in the same read, while they have the
-   * same header but for its ids, the same AVPs with the same lengths, and the same priority. The
-   * view moves on to the last of them, and this glance is spent.
+   * How many requests in a row of this read, from this one on, have the same header but for its
+   * ids, the same AVPs with the same lengths, and the same priority.
    */
+  public int countAlike(Message request, int most) {
+    int count = markCount > MOST_MARKS ? 1 : Math.min(most, request.timesItFits());
+    for (int i = 0; i < markCount && count > 1; i++) {
+      count = countSame(request.offset() + marks[i], request.length(), count);
+    }
+    return count;
+  }
+
+  /** Moves the view and this glance on by so many of those. */
+  public void moveOn(Message request, int requests) {
+    int distance = requests * request.length();
+    request.advance(distance);
+    session += session > 0 ? distance : 0;
+    subscriber += subscriber > 0 ? distance : 0;
+  }
+
+  /** Finds what differs among the answers to some of those, and moves on to the last. */
   public void takeAlike(Message request, AnswerRun run) {
-    int start = request.offset();
     int stride = request.length();
     int sessionBytes = session == 0 ? 0 : lengthAt(session);
     int last = (sessionBytes + 3 & ~3) - Long.BYTES;
-    int count =
-        markCount > MOST_MARKS || sessionBytes > MOST_SESSION_BYTES ? 1 : request.timesItFits();
-    count = Math.min(count, LONGEST_RUN);
-    for (int i = 0; i < markCount && count > 1; i++) {
-      count = countSame(start + marks[i], stride, count);
-    }
+    int count = sessionBytes > MOST_SESSION_BYTES ? 1 : countAlike(request, LONGEST_RUN);
     if (count == 1) {
       run.ofOne();
       return;
@@ -108,14 +118,14 @@ public final class Glance {
       differing |= differs ? 1L << at / Long.BYTES : 0;
     }
     run.begin(Math.min(count, AnswerRun.roomFor(1 + Long.bitCount(differing))));
-    run.add(IDS_AT, bytes, start + IDS_AT, stride, -1);
+    run.add(IDS_AT, bytes, request.offset() + IDS_AT, stride, -1);
     for (; differing != 0; differing &= differing - 1) {
       int at = Math.min(Long.numberOfTrailingZeros(differing) * Long.BYTES, last);
       // RFC 6733 section 4: our padding is zero, whatever the sender's was.
       long mask = at == last ? -1L >>> Byte.SIZE * (-sessionBytes & 3) : -1;
       run.add(Message.HEADER_BYTES + at, bytes, session + at, stride, mask);
     }
-    request.advance(run.count() - 1);
+    moveOn(request, run.count() - 1);
   }
 
   /** For how many requests in a row the 8 bytes at this place are those of the first. */

@@ -36,6 +36,9 @@ public final class Message {
 
   private Command command = Command.UNKNOWN;
 
+  /** The flags, code and application id for which that was found. */
+  private long commandKey;
+
   /** Views a framed message: its length field is at least a header's, and that much is there. */
   public Message wrap(byte[] bytes, int offset) {
     return wrap(bytes, offset, offset);
@@ -43,13 +46,17 @@ public final class Message {
 
   /**
    * The same for one that more of its stream follows. Its receiver may take further messages by
-   * {@link Glance#takeAlike}, so the stream goes on wherever this view then ends.
+   * {@link Glance#moveOn}, so the stream goes on wherever this view then ends.
    */
   public Message wrap(byte[] bytes, int offset, int readEnd) {
     this.readEnd = readEnd;
     this.bytes = bytes;
     this.offset = offset;
-    command = Command.find(commandCode(), applicationId());
+    long key = BigEndian.getLong(bytes, offset + 4);
+    if (key != commandKey) {
+      commandKey = key;
+      command = Command.find(commandCode(), applicationId());
+    }
     return this;
   }
 
@@ -142,9 +149,9 @@ public final class Message {
     return Math.max(1, (readEnd - offset) / length());
   }
 
-  /** Views a later message. All up to that one have the same length and command. */
-  void advance(int messages) {
-    offset += messages * length();
+  /** Views a later message, which has the same command. */
+  void advance(int distance) {
+    offset += distance;
   }
 
   int flags() {

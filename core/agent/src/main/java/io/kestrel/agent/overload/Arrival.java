@@ -31,6 +31,16 @@ public final class Arrival {
     return this;
   }
 
+  /** Describes the next request of the same read. */
+  public Arrival renew() {
+    return of(arrivedNanos, readNanos, echoNanos, heldUp);
+  }
+
+  /** Whether a gate has just kept it. */
+  public boolean waits() {
+    return verdict == Admission.Verdict.WAIT;
+  }
+
   /** The earliest time at which it can have reached our socket. */
   public long arrivedNanos() {
     return arrivedNanos;

@@ -53,7 +53,13 @@ public final class Gate {
   /** A turn refuses no more of a long backlog than this, since the next site gets the repeats. */
   private static final int REFUSED_WINDOWS = 4;
 
-  private static final int CALLS_IN_A_ROW = 4;
+  /**
+   * A sender's calls start in a row, while all that they need is in the cache. Between these bounds,
+   * each sender has its turn within one window.
+   */
+  private static final int LEAST_IN_A_ROW = 4;
+
+  private static final int MOST_IN_A_ROW = 32;
 
   /** So many backlogs, as behind relays, are not looked through in every short turn. */
   private static final int MANY_BACKLOGS = 64;
@@ -81,6 +87,7 @@ public final class Gate {
   private int inFlight;
   private int waiting;
   private int inARow;
+  private int longestRow = LEAST_IN_A_ROW;
   private boolean overloaded;
   private boolean late;
   private boolean lastResort;
@@ -255,6 +262,7 @@ public final class Gate {
         overloaded ? (nowNanos - overloadStartNanos) / NANOS_FOR_EACH_OF_SHRINKING : 0;
     long waveNanos = Math.max(LASTING_WAVE_BACKLOG_NANOS, FIRST_WAVE_BACKLOG_NANOS - shrunkNanos);
     wavePlaces = lastResort ? room.callsIn(waveNanos) : 0;
+    longestRow = Math.clamp(room.window() / (backlogs.size() + 1), LEAST_IN_A_ROW, MOST_IN_A_ROW);
     if (backlogs.size() < MANY_BACKLOGS || nowNanos - lookedNanos >= LOOK_GAP_NANOS) {
       lookedNanos = nowNanos;
       reviewBacklogs(nowNanos);
@@ -300,7 +308,7 @@ public final class Gate {
       return false;
     }
     WaitingRequests backlog = backlogs.getFirst();
-    if (backlog.size() == 1 || ++inARow == CALLS_IN_A_ROW) {
+    if (backlog.size() == 1 || ++inARow >= longestRow) {
       inARow = 0;
       backlogs.remove();
       if (backlog.size() > 1) {
