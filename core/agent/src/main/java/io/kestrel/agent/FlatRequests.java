@@ -57,11 +57,15 @@ final class FlatRequests {
       return false;
     }
     Precedent like = precedents.latest(link, request.command(), client.level());
-    if (like == null || !gist.readLike(request, like.gist)) {
+    if (like == null || like.shape == null || !gist.readLike(request, like.shape)) {
       if (!gist.read(request)) {
         return false;
       }
+      Precedent latest = like;
       like = precedents.find(link, gist, client.level());
+      if (like != null && like.equals(latest)) {
+        like.onOtherShape(gist, request);
+      }
     }
     if (like != null && doorway.setsAside(like, request, arrival)) {
       return true;
@@ -131,9 +135,7 @@ final class FlatRequests {
       return false;
     }
     particulars.imsi =
-        gist.has(Gist.Part.USER_NAME)
-            ? DigitAvps.text(gist.at(Gist.Part.USER_NAME, request))
-            : Digits.NONE;
+        gist.has(Gist.Part.USER_NAME) ? DigitAvps.text(gist, Gist.Part.USER_NAME, request) : Digits.NONE;
     particulars.msisdn =
         gist.has(Gist.Part.MSISDN)
             ? RequestFields.numberBeside(

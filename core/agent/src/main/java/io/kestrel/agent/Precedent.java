@@ -1,5 +1,7 @@
 package io.kestrel.agent;
 
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Shape;
 import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.Form;
 import io.kestrel.agent.app.Handler;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * authorised. It holds for each request with the same {@link Gist} on that connection.
  */
 final class Precedent implements Serving.Served {
+  private static final int SHAPES_MISSED = 256;
+
   final PeerLink link;
   final Connection connection;
   final Origin origin;
@@ -50,6 +54,11 @@ final class Precedent implements Serving.Served {
 
   /** The one for the same gist where the phone is abroad and not at home, or the reverse. */
   @Nullable Precedent other;
+
+  /** That of a request which followed another with this gist, once one has. */
+  @Nullable Shape shape;
+
+  private int otherShapes;
 
   /** For the request whose fields the link holds. */
   Precedent(
@@ -81,6 +90,13 @@ final class Precedent implements Serving.Served {
     hostRouted = link.fields().has(Avp.DESTINATION_HOST);
     byNumber = link.fields().imsi() == Digits.NONE;
     destinationRealm = link.fields().destinationRealm();
+  }
+
+  /** A request with its gist has followed another, and lacked its shape. That may be the rare one. */
+  void onOtherShape(Gist read, Message request) {
+    if (otherShapes++ % SHAPES_MISSED == 0) {
+      shape = read.shapeOf(request);
+    }
   }
 
   static int hashOf(PeerLink link, Gist gist) {

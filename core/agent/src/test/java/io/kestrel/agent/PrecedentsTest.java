@@ -2,6 +2,8 @@ package io.kestrel.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Subscription;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
@@ -42,6 +44,7 @@ class PrecedentsTest {
   private static final int ABROAD = 0x62f220;
   private static final int PADDING_BYTES = 2400;
   private static final String[] IMSIS = {Rig.IMSI, "001019000000002", "20801000000003", "9000004"};
+  private static final byte[] PROFILE = Encoder.bytesOf(Profile.DEFAULT);
   private static final Host MME = new Host("mme7." + Rig.REALM, Rig.REALM);
 
   private final Rig flat = new Rig(settings(0));
@@ -168,6 +171,7 @@ class PrecedentsTest {
     return peer.ulr(imsi, plmn, 1004, random.nextBoolean() ? 0x22 : 2)
         .beginGroup(Avp.TERMINAL_INFORMATION)
         .putText(Avp.IMEI, "3500000000" + random.nextInt(1000, 9999))
+.putText(Avp.SOFTWARE_VERSION, "0" + random.nextInt(10))
         .endGroup()
         .beginGroup(Avp.ACTIVE_APN)
         .putInt32(Avp.CONTEXT_IDENTIFIER, random.nextInt())
@@ -224,7 +228,7 @@ class PrecedentsTest {
     }
     return switch (request) {
       case Request.Authenticate air -> vectors(random.nextInt(20) / 19, air.eutranVectors());
-      case Request.UpdateLocation _, Request.HeldUp _ -> Rig.registered();
+      case Request.UpdateLocation _, Request.HeldUp _ -> registered();
       case Request.FindNumber _ ->
           new Answer.Claim(
               random.nextInt(9) == 0 ? Digits.NONE : Digits.pack(Rig.IMSI), random.nextInt(2));
@@ -237,6 +241,20 @@ class PrecedentsTest {
                   srr.imsi(), srr.msisdn(), MME.asMme(1123), Absence.UNEXPLAINED, 1);
       default -> Answer.DONE;
     };
+  }
+
+  private Answer registered() {
+    String number = Long.toString(random.nextLong(1L << 60, 1L << 62));
+    return new Answer.Registered(
+        new Subscription(
+            random.nextInt(9) == 0
+                ? Digits.NONE
+                : Digits.pack(number.substring(1, 2 + random.nextInt(Digits.MAX_DIGITS))),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            PROFILE,
+            List.of(),
+            random.nextInt(16)));
   }
 
   private Answer vectors(int site, int count) {

@@ -59,7 +59,7 @@ public final class FlatCalls {
   private static final int CALLERS = 40;
 
   /** The most that a caller may ask for. */
-  public static final int CALLERS_BYTES = 7 * Slots.LINE_BYTES - CALLERS;
+  public static final int CALLERS_BYTES = 14 * Slots.CELL_BYTES - CALLERS;
 
   /** Stands for a request that cannot be written. The dispatcher refuses it. */
   private static final Request OUT_OF_BOUNDS = new Request.FindNumber(-1, false);

@@ -3,29 +3,31 @@ package io.kestrel.client;
 import java.util.Arrays;
 
 /**
- * The memory of {@link FlatCalls}. A slot is a few adjacent cache lines, and its number is that of
+ * The memory of {@link FlatCalls}. A slot is a few adjacent cells, and its number is that of
  * the first. Slots are given out in the order of their addresses, so calls that start together lie
  * together, and their answers find them on a few pages.
  */
 final class Slots {
-  static final int LINE_BYTES = 64;
+  static final int CELL_BYTES = 32;
 
-  private static final int PAGE_BITS = 9;
-  private static final int PAGE_LINES = 1 << PAGE_BITS;
+  private static final int LINE_BYTES = 64;
+  private static final long ONE_FOR_EACH_LINE = 0x5555555555555555L;
+  private static final int PAGE_BITS = 10;
+  private static final int PAGE_CELLS = 1 << PAGE_BITS;
 
-  /** The lines of a shelf are the bits of a long, and no slot lies on two. */
+  /** The cells of a shelf are the bits of a long, and no slot lies on two. */
   private static final int SHELF_BITS = 6;
 
   /** Most calls use this much. A page is as much longer, so that any slot can be fetched alike. */
   private static final int USUAL_BYTES = 3 * LINE_BYTES;
 
-  private byte[][] pages = {new byte[PAGE_LINES * LINE_BYTES + USUAL_BYTES]};
+  private byte[][] pages = {new byte[PAGE_CELLS * CELL_BYTES + USUAL_BYTES]};
 
-  /** By shelf, the lines that are taken, and those that are the last of a slot. */
-  private long[] taken = new long[PAGE_LINES >> SHELF_BITS];
+  /** By shelf, the cells that are taken, and those that are the last of a slot. */
+  private long[] taken = new long[PAGE_CELLS >> SHELF_BITS];
 
   private long[] lasts = new long[taken.length];
-  private int takenLines;
+  private int takenCells;
   private int shelf;
 
   /** Since the search last went back to the first shelf. */
@@ -36,16 +38,16 @@ final class Slots {
   private int fetched;
 
   int claim(int bytes) {
-    int lines = Math.ceilDiv(bytes, LINE_BYTES);
-    long starts = startsOf(lines);
+    int cells = Math.ceilDiv(bytes, CELL_BYTES);
+    long starts = startsOf(cells);
     while (starts == 0) {
       turnToNextShelf();
-      starts = startsOf(lines);
+      starts = startsOf(cells);
     }
     int first = Long.numberOfTrailingZeros(starts);
-    taken[shelf] |= (1L << lines) - 1 << first;
-    lasts[shelf] |= 1L << first + lines - 1;
-    takenLines += lines;
+    taken[shelf] |= (1L << cells) - 1 << first;
+    lasts[shelf] |= 1L << first + cells - 1;
+    takenCells += cells;
     claims++;
     return shelf << SHELF_BITS | first;
   }
@@ -53,11 +55,11 @@ final class Slots {
   void giveBack(int slot) {
     int own = slot >> SHELF_BITS;
     int first = slot & Long.SIZE - 1;
-    int lines = Long.numberOfTrailingZeros(lasts[own] >>> first) + 1;
-    long others = ~((1L << lines) - 1 << first);
+    int cells = Long.numberOfTrailingZeros(lasts[own] >>> first) + 1;
+    long others = ~((1L << cells) - 1 << first);
     taken[own] &= others;
     lasts[own] &= others;
-    takenLines -= lines;
+    takenCells -= cells;
   }
 
   /** Above every slot's number. */
@@ -70,7 +72,7 @@ final class Slots {
   }
 
   static int startOf(int slot) {
-    return (slot & PAGE_LINES - 1) * LINE_BYTES;
+    return (slot & PAGE_CELLS - 1) * CELL_BYTES;
   }
 
   /** The misses of this short loop overlap. */
@@ -85,38 +87,38 @@ final class Slots {
     fetched = sum;
   }
 
-  /** The lines of this shelf at which so many are free. */
-  private long startsOf(int lines) {
+  /** The cells of this shelf at which so many are free. */
+  private long startsOf(int cells) {
     long starts = ~taken[shelf];
-    for (int i = 1; i < lines; i++) {
+    for (int i = 1; i < cells; i++) {
       starts &= starts >>> 1;
     }
     return starts;
   }
 
   /**
-   * The search goes back once half of the lines behind it are free. If those are too scattered to
+   * The search goes back once half of the cells behind it are free. If those are too scattered to
    * have paid for the way, it goes on.
    */
   private void turnToNextShelf() {
     shelf++;
-    if (shelf << SHELF_BITS > 2 * takenLines && claims >= shelf) {
+    if (shelf << SHELF_BITS > 2 * takenCells && claims >= shelf) {
       shelf = 0;
       claims = 0;
     }
-    int line = shelf << SHELF_BITS;
-    if (line == limit()) {
+    int cell = shelf << SHELF_BITS;
+    if (cell == limit()) {
       pages = Arrays.copyOf(pages, 2 * pages.length);
       taken = Arrays.copyOf(taken, 2 * taken.length);
       lasts = Arrays.copyOf(lasts, taken.length);
     }
-    if (array(line) == null) {
-      pages[line >> PAGE_BITS] = new byte[pages[0].length];
+    if (array(cell) == null) {
+      pages[cell >> PAGE_BITS] = new byte[pages[0].length];
     }
-    byte[] page = array(line);
+    byte[] page = array(cell);
     int sum = 0;
-    for (long free = ~taken[shelf]; free != 0; free &= free - 1) {
-      sum += page[startOf(line + Long.numberOfTrailingZeros(free))];
+    for (long free = ~taken[shelf] & ONE_FOR_EACH_LINE; free != 0; free &= free - 1) {
+      sum += page[startOf(cell + Long.numberOfTrailingZeros(free))];
     }
     fetched = sum;
   }

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlotsTest {
-  private static final int MOST_BYTES = 7 * Slots.LINE_BYTES;
+  private static final int MOST_BYTES = 14 * Slots.CELL_BYTES;
 
   private record Held(int slot, byte[] bytes) {}
 
@@ -35,7 +35,7 @@ class SlotsTest {
       slots.giveBack(old.slot);
       held.set(place, claim(random));
     }
-    assertThat(slots.limit() * Slots.LINE_BYTES).isLessThan(4 * open * MOST_BYTES + (64 << 10));
+    assertThat(slots.limit() * Slots.CELL_BYTES).isLessThan(4 * open * MOST_BYTES + (64 << 10));
   }
 
   private Held claim(SplittableRandom random) {

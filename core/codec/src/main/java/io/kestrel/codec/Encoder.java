@@ -78,8 +78,16 @@ public final class Encoder {
 
   /** Seven bits a byte, the lowest first, so that small numbers are short. */
   public Encoder putVarLong(long value) {
-    int length = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
-    int at = claim(length);
+    int length = varLongBytes(value);
+    return fillVarLong(claim(length), length, value);
+  }
+
+  private static int varLongBytes(long value) {
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
+  private Encoder fillVarLong(int start, int length, long value) {
+    int at = start;
     long rest = value;
     if (length >= Long.BYTES) {
       // A device, a visit or a number: eight bytes at once.
@@ -177,12 +185,14 @@ public final class Encoder {
    * @param field from 1 to 255, and used by no other part of the same message
    */
   public Encoder putAdded(int field, long value, long absent) {
-    if (value != absent) {
-      int lengthAt = putByte(field).claim(1);
-      putVarLong(value);
-      bytes[lengthAt] = (byte) (size - lengthAt - 1);
-    }
-    return this;
+    return value == absent ? this : putNumbered(field, value);
+  }
+
+  private Encoder putNumbered(int field, long value) {
+    int length = varLongBytes(value);
+    int at = claim(Short.BYTES + length);
+    LittleEndian.SHORT.set(bytes, at, (short) (field | length << Byte.SIZE));
+    return fillVarLong(at + Short.BYTES, length, value);
   }
 
   /** The same for text. */

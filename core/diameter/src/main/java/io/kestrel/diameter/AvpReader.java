@@ -65,12 +65,35 @@ public final class AvpReader {
 
   /** Moves on to the next AVP of a kind, if there is one. */
   public boolean find(Avp wanted) {
-    while (next()) {
-      if (avp == wanted) {
-        return true;
+    return findEither(wanted, wanted);
+  }
+
+  /** The same for two kinds. */
+  boolean findEither(Avp one, Avp other) {
+    do {
+      if (one != Avp.UNKNOWN && other != Avp.UNKNOWN) {
+ skipAllBut(one.code, other.code);
+}
+      if (!next()) {
+        return false;
       }
+    } while (avp != one && avp != other);
+    return true;
+  }
+
+  /** It leaves an AVP that may be malformed to {@link #next}. */
+  private void skipAllBut(int code, int otherCode) {
+    int at = following;
+    while (limit - at >= Long.BYTES) {
+      long head = BigEndian.getLong(bytes, at);
+      int found = (int) (head >>> Integer.SIZE);
+      int length = (int) head & 0xffffff;
+      if (found == code || found == otherCode || length < 12 || length > limit - at) {
+        break;
+      }
+      at += length + 3 & ~3;
     }
-    return false;
+    following = at;
   }
 
   /** Moves on to the next AVP of a kind, which must be there. */

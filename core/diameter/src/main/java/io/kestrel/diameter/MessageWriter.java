@@ -232,11 +232,11 @@ public final class MessageWriter {
   private int reserve(int code, int flags, int vendor, int dataBytes) {
     int headerBytes = (flags & Avp.VENDOR_FLAG) == 0 ? 8 : 12;
     int start = grow(headerBytes + dataBytes + 3 & ~3);
-    BigEndian.putInt(bytes, length - 4, 0);
-    BigEndian.putInt(bytes, start, code);
-    BigEndian.putInt(bytes, start + 4, flags << 24 | headerBytes + dataBytes);
+    byte[] to = bytes;
+    BigEndian.putInt(to, length - 4, 0);
+    BigEndian.putLong(to, start, (long) code << 32 | (flags & 0xffL) << 24 | headerBytes + dataBytes);
     if (headerBytes == 12) {
-      BigEndian.putInt(bytes, start + 8, vendor);
+      BigEndian.putInt(to, start + 8, vendor);
     }
     return start + headerBytes;
   }
@@ -245,8 +245,15 @@ public final class MessageWriter {
     int start = length;
     length += count;
     if (length > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * length);
+      enlarge();
     }
     return start;
+  }
+
+  /** It is long enough for the compiler to leave it out of every caller. */
+  private void enlarge() {
+    byte[] larger = new byte[Math.max(2 * length, 2 * bytes.length)];
+    System.arraycopy(bytes, 0, larger, 0, bytes.length);
+    bytes = larger;
   }
 }

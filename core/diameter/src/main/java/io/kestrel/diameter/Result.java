@@ -54,15 +54,14 @@ public record Result(int code, boolean experimental) {
 
   /** The result that an answer carries. */
   public static Result of(Message answer) {
-    for (AvpReader avps = answer.avps(); avps.next(); ) {
-      if (avps.avp() == Avp.RESULT_CODE) {
-        return avps.int32() == SUCCESS.code ? SUCCESS : base(avps.int32());
-      }
-      if (avps.avp() == Avp.EXPERIMENTAL_RESULT) {
-        return tgpp(avps.group().require(Avp.EXPERIMENTAL_RESULT_CODE).int32());
-      }
+    AvpReader avps = answer.avps();
+    if (!avps.findEither(Avp.RESULT_CODE, Avp.EXPERIMENTAL_RESULT)) {
+      throw DiameterException.missing(Avp.RESULT_CODE);
     }
-    throw DiameterException.missing(Avp.RESULT_CODE);
+    if (avps.avp() == Avp.EXPERIMENTAL_RESULT) {
+      return tgpp(avps.group().require(Avp.EXPERIMENTAL_RESULT_CODE).int32());
+    }
+    return avps.int32() == SUCCESS.code ? SUCCESS : base(avps.int32());
   }
 
   /** The same, or {@link #NONE} if the answer has no result that can be read. */

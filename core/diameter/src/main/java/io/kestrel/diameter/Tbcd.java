@@ -9,6 +9,7 @@ public final class Tbcd {
   public static final long INVALID = 0;
 
   private static final int FILLER = 0xf;
+  private static final long LOW_NIBBLES = 0x0f0f0f0f0f0f0f0fL;
 
   /** As many as a long can pack, which is more than E.164 allows. */
   private static final int MAX_OCTETS = 9;
@@ -28,15 +29,24 @@ public final class Tbcd {
 
   /** Writes the {@code count} digits of a packed number. */
   public static void write(long packed, int count, byte[] bytes, int offset) {
-    long rest = packed;
-    if (count % 2 == 1) {
-      bytes[offset + count / 2] = (byte) (FILLER << 4 | rest % 10);
-      rest /= 10;
+    if (count > Decimal.MOST_DIGITS) {
+      int rest = count - Decimal.MOST_DIGITS;
+      write(packed / (rest == 1 ? 10 : 100), Decimal.MOST_DIGITS, bytes, offset);
+      write(packed, rest, bytes, offset + Long.BYTES);
+      return;
     }
-    for (int i = count / 2 - 1; i >= 0; i--, rest /= 100) {
-      int pair = (int) (rest % 100);
-      bytes[offset + i] = (byte) (pair % 10 << 4 | pair / 10);
+    long octets = octetsOf(packed, count);
+    for (int i = 0; i < (count + 1) / 2; i++) {
+      octets = Long.rotateLeft(octets, Byte.SIZE);
+      bytes[offset + i] = (byte) octets;
     }
+  }
+
+  /** The same for 1 to 16 digits, with the first octet highest and zeros behind the last. */
+  public static long octetsOf(long packed, int count) {
+    int unusedBits = 4 * (Decimal.MOST_DIGITS - count);
+    long nibbles = Decimal.nibblesOf(packed) << unusedBits | (long) (count & 1) * FILLER << unusedBits - 4;
+    return (nibbles & LOW_NIBBLES) << 4 | nibbles >>> 4 & LOW_NIBBLES;
   }
 
   public static long read(byte[] bytes, int offset, int length) {

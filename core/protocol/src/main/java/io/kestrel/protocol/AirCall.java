@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.codec.LittleEndian;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -98,12 +99,15 @@ public final class AirCall {
 
   private static Encoder putFixed(
       Encoder out, long imsi, long hostKey, int visitedPlmn, int eutranVectors, int utranVectors) {
-    return out.putByte(TAG)
-        .putLong(imsi)
-        .putLong(hostKey)
-        .putInt(visitedPlmn)
-        .putByte(eutranVectors)
-        .putByte(utranVectors);
+    int at = out.claim(23);
+    byte[] bytes = out.array();
+    bytes[at] = TAG;
+    LittleEndian.putLong(bytes, at + 1, imsi);
+    LittleEndian.putLong(bytes, at + 9, hostKey);
+    LittleEndian.putInt(bytes, at + 17, visitedPlmn);
+    bytes[at + 21] = (byte) eutranVectors;
+    bytes[at + 22] = (byte) utranVectors;
+    return out;
   }
 
   private static void putNetworks(Encoder out, int abroad, int sendersNetwork) {

@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.codec.LittleEndian;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 
@@ -17,7 +18,12 @@ public final class CallHead {
   public long arrivedNanos;
 
   public static Encoder put(Encoder out, long id, long arrivedNanos) {
-    return out.putByte(TAG).putLong(id).putLong(arrivedNanos);
+    int at = out.claim(17);
+    byte[] bytes = out.array();
+    bytes[at] = TAG;
+    LittleEndian.putLong(bytes, at + 1, id);
+    LittleEndian.putLong(bytes, at + 9, arrivedNanos);
+    return out;
   }
 
   public CallHead read(Decoder in) {

@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.codec.LittleEndian;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 
@@ -42,12 +43,13 @@ public final class UlrCall {
       long device,
       long visit) {
     mme.encode(out.putByte(TAG).putLong(imsi));
-    out.putLong(requestKey)
-        .putLong(connection)
-        .putBoolean(retransmitted)
-        .putInt(ratRestriction)
-        .putShort(flags)
-        .putAdded(DEVICE, device, Digits.NONE)
+    int at = out.claim(21);
+    byte[] bytes = out.array();
+    LittleEndian.putLong(bytes, at, requestKey);
+    LittleEndian.putLong(bytes, at + 8, connection);
+    bytes[at + 16] = (byte) (retransmitted ? 1 : 0);
+    LittleEndian.putInt(bytes, at + 17, ratRestriction);
+    out.putShort(flags).putAdded(DEVICE, device, Digits.NONE)
         .putAdded(VISIT, visit, Visit.NONE);
   }
 

@@ -1,5 +1,8 @@
 package io.kestrel.agent.messages;
 
+import io.kestrel.codec.BigEndian;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Decimal;
@@ -14,11 +17,19 @@ import java.nio.charset.StandardCharsets;
  */
 public final class DigitAvps {
 
+  private static final long TOO_LONG = Math.powExact(10L, Digits.MAX_DIGITS + 1);
+
   private DigitAvps() {}
 
   public static long text(AvpReader avp) {
     long packed = Decimal.read(avp, avp.dataLength());
     return checked(packed, packed == Decimal.INVALID ? 0 : avp.dataLength(), avp);
+  }
+
+  /** The same for a part of a gist. */
+  public static long text(Gist gist, Gist.Part part, Message request) {
+    long packed = gist.digits(part, request, 0);
+    return packed != Decimal.INVALID && packed < TOO_LONG ? packed : text(gist.at(part, request));
   }
 
   public static long tbcd(AvpReader avp) {
@@ -72,6 +83,13 @@ public final class DigitAvps {
     int start = out.reserveOctets(avp, (count + 1) / 2);
     Tbcd.write(digits, count, out.array(), start);
     return out;
+  }
+
+  /** Writes over a vendor's AVP. Both numbers have 9 to 16 digits, and so take the same room. */
+  public static void replaceTbcd(byte[] message, int avp, long digits) {
+    int count = Decimal.width(digits) - 1;
+    message[avp + 7] = (byte) (12 + (count + 1) / 2);
+    BigEndian.putLong(message, avp + 12, Tbcd.octetsOf(digits, count));
   }
 
   private static long checked(long packed, int count, AvpReader avp) {

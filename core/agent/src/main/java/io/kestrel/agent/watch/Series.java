@@ -19,6 +19,10 @@ public final class Series {
   /** The sum, which every wait adds to, and then the buckets. */
   static final int CELLS = 1 + BUCKETS;
 
+  /** By a wait's leading zeros, the first bucket that it can be in. */
+  private static final int[] LOWEST_BUCKETS =
+      IntStream.range(0, Long.SIZE).map(zeros -> bucketFrom(0, Long.MIN_VALUE >>> zeros)).toArray();
+
   private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(long[].class);
 
   private final String peer;
@@ -75,11 +79,17 @@ public final class Series {
   }
 
   static void add(long[] cells, long waitNanos, int count) {
-    int bucket = 0;
+    int lowest = LOWEST_BUCKETS[Long.numberOfLeadingZeros(Math.max(1, waitNanos))];
+    int bucket = bucketFrom(lowest, waitNanos);
+    CELL.setRelease(cells, 1 + bucket, cells[1 + bucket] + count);
+    CELL.setRelease(cells, 0, cells[0] + count * waitNanos);
+  }
+
+  private static int bucketFrom(int lowest, long waitNanos) {
+    int bucket = lowest;
     while (waitNanos > boundNanos(bucket)) {
       bucket++;
     }
-    CELL.setRelease(cells, 1 + bucket, cells[1 + bucket] + count);
-    CELL.setRelease(cells, 0, cells[0] + count * waitNanos);
+    return bucket;
   }
 }

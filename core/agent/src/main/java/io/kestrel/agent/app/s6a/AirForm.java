@@ -6,7 +6,6 @@ import io.kestrel.agent.border.VisitedNetwork;
 import io.kestrel.client.FlatCalls;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
@@ -42,9 +41,8 @@ final class AirForm extends Form {
   @Override
   public boolean fits(Gist gist, Message request, Particulars particulars) {
     particulars.vectors =
-        gist.has(Gist.Part.EUTRAN_REQUEST)
-            ? S6aFields.countOfVectors(
-                gist.at(Gist.Part.EUTRAN_REQUEST, request).group(), AirForm::leaveToGeneralCode)
+        gist.has(Gist.Part.EUTRAN_VECTORS)
+            ? S6aFields.vectorsFor(gist.int32(Gist.Part.EUTRAN_VECTORS, request))
             : eutranVectors;
     return visited.isAbroadFor(particulars.imsi) == roaming;
   }
@@ -73,9 +71,5 @@ final class AirForm extends Form {
   public void putBody(MessageWriter out, Decoder answer) {
     VectorsReply vectors = answers.app().vectors;
     answers.putAia(out, answer.array(), vectors.start, vectors.eutranBytes, vectors.utranBytes);
-  }
-
-  private static void leaveToGeneralCode(AvpReader auts) {
-    throw auts.failure(Result.UNABLE_TO_COMPLY);
   }
 }

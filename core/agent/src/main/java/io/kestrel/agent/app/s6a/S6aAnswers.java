@@ -1,5 +1,6 @@
 package io.kestrel.agent.app.s6a;
 
+import io.kestrel.diameter.Application;
 import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.Results;
@@ -21,6 +22,11 @@ record S6aAnswers(S6aCommand kind, boolean features, S6a app) implements Asked {
   private static final int REGISTERED_FOR_SMS = 1 << 1;
   private static final int FREEZE_M_TMSI = 1;
   private static final int ODB_ALL_APN = 2;
+  private static final byte[] PLAIN_ULA = ulaBeginning(new byte[0], 0);
+  private static final byte[] FEATURED_ULA = ulaBeginning(Features.OURS, 0);
+
+  /** TS 29.272 7.3.10: a message announces the features that it uses. */
+  private static final byte[] SMS_ULA = ulaBeginning(Features.OURS, REGISTERED_FOR_SMS);
 
   @Override
   public Command command() {
@@ -66,7 +72,7 @@ record S6aAnswers(S6aCommand kind, boolean features, S6a app) implements Asked {
       beginUla(out, subscription.registeredForSms());
       app.subscriptions.put(out, subscription);
     } else {
-      putFeatures(out, false);
+      putFeatures(out);
       // 5420 goes without a diagnostic: "no GPRS data" has the SIM give EPS up (TS 29.272 annex A).
       if (kind == S6aCommand.ULR && Refusal.BARRED.matches(answer)) {
         out.putInt32(Avp.ERROR_DIAGNOSTIC, ODB_ALL_APN);
@@ -77,23 +83,29 @@ record S6aAnswers(S6aCommand kind, boolean features, S6a app) implements Asked {
   }
 
   void putAia(MessageWriter out, byte[] vectors, int start, int eutranBytes, int utranBytes) {
-    putFeatures(out, false);
+    putFeatures(out);
     out.beginGroup(Avp.AUTHENTICATION_INFO);
     VectorTemplate.E_UTRAN.put(out, vectors, start, eutranBytes);
-    VectorTemplate.UTRAN.put(out, vectors, start + eutranBytes, utranBytes);
+    if (utranBytes > 0) {
+      VectorTemplate.UTRAN.put(out, vectors, start + eutranBytes, utranBytes);
+    }
     out.endGroup();
   }
 
   /** Writes all that comes before the Subscription-Data. */
   void beginUla(MessageWriter out, boolean registeredForSms) {
-    putFeatures(out, registeredForSms);
-    out.putInt32(
-        Avp.ULA_FLAGS, SEPARATION_INDICATION | (registeredForSms ? REGISTERED_FOR_SMS : 0));
+    out.putEncoded(registeredForSms ? SMS_ULA : features ? FEATURED_ULA : PLAIN_ULA);
   }
 
-  /** TS 29.272 7.3.10: a message announces the features that it uses. */
-  private void putFeatures(MessageWriter out, boolean usesOne) {
-    if (features || usesOne) {
+  private static byte[] ulaBeginning(byte[] features, int flags) {
+    return new MessageWriter(Application.S6A)
+        .putEncoded(features)
+        .putInt32(Avp.ULA_FLAGS, SEPARATION_INDICATION | flags)
+        .toBytes();
+  }
+
+  private void putFeatures(MessageWriter out) {
+    if (features) {
       out.putEncoded(Features.OURS);
     }
   }

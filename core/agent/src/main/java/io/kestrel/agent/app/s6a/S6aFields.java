@@ -13,7 +13,6 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Srvcc;
-import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -135,20 +134,20 @@ final class S6aFields {
   }
 
   private int readVectorRequest(AvpReader members) {
-    return countOfVectors(members, this::readResynchronisation);
-  }
-
-  /** Fewer vectors than were asked for are allowed (TS 29.272 5.2.3.1.3). */
-  static int countOfVectors(AvpReader members, Consumer<AvpReader> ofResynchronisation) {
-    long count = 1;
+    int requested = 1;
     while (members.next()) {
       switch (members.avp()) {
-        case NUMBER_OF_REQUESTED_VECTORS -> count = Integer.toUnsignedLong(members.int32());
-        case RE_SYNCHRONIZATION_INFO -> ofResynchronisation.accept(members);
+        case NUMBER_OF_REQUESTED_VECTORS -> requested = members.int32();
+        case RE_SYNCHRONIZATION_INFO -> readResynchronisation(members);
         default -> members.ignore();
       }
     }
-    return Math.clamp(count, 1, Request.Authenticate.MAX_VECTORS);
+    return vectorsFor(requested);
+  }
+
+  /** How many an AIR gets for its Number-Of-Requested-Vectors. */
+  static int vectorsFor(int requested) {
+    return Math.clamp(Integer.toUnsignedLong(requested), 1, Request.Authenticate.MAX_VECTORS);
   }
 
   private void readResynchronisation(AvpReader avp) {

@@ -1,5 +1,6 @@
 package io.kestrel.agent.app.s6a;
 
+import io.kestrel.diameter.Application;
 import io.kestrel.agent.app.DiameterApp.Outbox;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.codec.Decoder;
@@ -20,15 +21,25 @@ final class S6aNotices {
   private static final int REMOVE_SMS_REGISTRATION = 1 << 6;
   private static final int PCSCF_RESTORATION = 1 << 8;
 
+  private static final byte[][] CANCELS = {
+    cancelAvps(MME_UPDATE_PROCEDURE, 0),
+    cancelAvps(MME_UPDATE_PROCEDURE, REATTACH_REQUIRED),
+    cancelAvps(SUBSCRIPTION_WITHDRAWAL, 0),
+    cancelAvps(SUBSCRIPTION_WITHDRAWAL, REATTACH_REQUIRED)
+  };
+
   private S6aNotices() {}
 
   static void cancel(Outbox out, long imsi, Notice.Cancel cancel) {
-    out.send(
-        begin(out, Command.CANCEL_LOCATION, imsi)
-            .putInt32(
-                Avp.CANCELLATION_TYPE,
-                cancel.withdrawal() ? SUBSCRIPTION_WITHDRAWAL : MME_UPDATE_PROCEDURE)
-            .putInt32(Avp.CLR_FLAGS, CLR_OVER_S6A | (cancel.reattach() ? REATTACH_REQUIRED : 0)));
+    byte[] kind = CANCELS[(cancel.withdrawal() ? 2 : 0) + (cancel.reattach() ? 1 : 0)];
+    out.send(begin(out, Command.CANCEL_LOCATION, imsi).putEncoded(kind));
+  }
+
+  private static byte[] cancelAvps(int type, int flags) {
+    return new MessageWriter(Application.S6A)
+        .putInt32(Avp.CANCELLATION_TYPE, type)
+        .putInt32(Avp.CLR_FLAGS, CLR_OVER_S6A | flags)
+        .toBytes();
   }
 
   /** The IDR goes first: an MME refuses to delete the APN that is still its default. */

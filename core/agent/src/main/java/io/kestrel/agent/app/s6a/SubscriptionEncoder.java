@@ -1,5 +1,6 @@
 package io.kestrel.agent.app.s6a;
 
+import io.kestrel.diameter.Application;
 import io.kestrel.agent.messages.ApnEncoder;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.codec.Decoder;
@@ -40,7 +41,19 @@ final class SubscriptionEncoder {
   private static final byte[] RECEIVING_AND_SENDING =
       new MessageWriter().putEncoded(RECEIVING).putOctets(Avp.TS_CODE, new byte[] {0x22}).toBytes();
 
-  private record Encoded(byte[] profile, int barring, boolean hasPriority, byte[][] variants) {
+  // A whole Subscription-Data also depends on these. With the secondary RATs, they make an index.
+  private static final int BARRED = SECONDARY_RATS + 1;
+  private static final int SMS = 2 * BARRED;
+  private static final int RECEIVES_ONLY = 2 * SMS;
+
+  /** The least number that takes two words, and the place of its AVP in a Subscription-Data. */
+  private static final long LONG_NUMBER = Digits.pack("000000000");
+
+  private static final int NUMBER_AT = 28;
+
+  /** {@code wholes} are for subscribers who have nothing of their own but a long number. */
+  private record Encoded(
+      byte[] profile, int barring, boolean hasPriority, byte[][] variants, byte[][] wholes) {
     boolean isOf(byte[] bytes, int start, int length) {
       return Arrays.equals(bytes, start, start + length, profile, 0, profile.length);
     }
@@ -63,15 +76,23 @@ final class SubscriptionEncoder {
 
   /** The same for one that lies in the decoder's bytes. */
   void put(MessageWriter out, RegisteredReply told, Decoder in) {
-    Encoded known = known(in.array(), told.profileStart, told.profileBytes);
-    byte[] shared = known.variants[told.missingFeatures & SECONDARY_RATS];
-    if (shared == null || !told.staticAddresses.isEmpty() || !told.gateways.isEmpty()) {
+    if (told.msisdn < LONG_NUMBER || !told.staticAddresses.isEmpty() || !told.gateways.isEmpty()) {
       put(out, told.toSubscription(in));
-    } else {
-      beginOwn(out, known, told.msisdn, told.barred, told.registeredForSms, told.missingFeatures)
-          .putEncoded(shared)
-          .endGroup();
+      return;
     }
+    byte[][] wholes = known(in.array(), told.profileStart, told.profileBytes).wholes;
+    int kind =
+        told.missingFeatures & SECONDARY_RATS
+            | (told.barred ? BARRED : 0)
+            | (told.registeredForSms ? SMS : 0)
+            | ((told.missingFeatures & MissingFeatures.SM_MO_PP) != 0 ? RECEIVES_ONLY : 0);
+    if (wholes[kind] == null) {
+      var first = new MessageWriter(Application.S6A);
+      put(first, told.toSubscription(in));
+      wholes[kind] = first.toBytes();
+    }
+    int start = out.length();
+    DigitAvps.replaceTbcd(out.putEncoded(wholes[kind]).array(), start + NUMBER_AT, told.msisdn);
   }
 
   /** For an IDR, which must also lift a priority, since no DSR can. */
@@ -141,7 +162,8 @@ final class SubscriptionEncoder {
               profile,
               attributes.bits(Attribute.BARRING),
               attributes.has(Attribute.MPS_PRIORITY),
-              new byte[SECONDARY_RATS + 1][]);
+              new byte[SECONDARY_RATS + 1][],
+              new byte[2 * RECEIVES_ONLY][]);
       profiles.put(hash, known);
     }
     return known;

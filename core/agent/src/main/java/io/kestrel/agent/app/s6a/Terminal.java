@@ -1,5 +1,7 @@
 package io.kestrel.agent.app.s6a;
 
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Decimal;
@@ -31,6 +33,21 @@ final class Terminal {
     } catch (DiameterException _) {
       return Digits.NONE;
     }
+    return device(imei, version);
+  }
+
+  /** The same from a gist's parts. */
+  static long device(Gist gist, Message request) {
+    return device(
+        digits(gist, Gist.Part.IMEI, request, IMEI_DIGITS),
+        digits(gist, Gist.Part.SOFTWARE_VERSION, request, VERSION_DIGITS));
+  }
+
+  private static long digits(Gist gist, Gist.Part part, Message request, int count) {
+    return gist.has(part) ? gist.digits(part, request, count) : Digits.NONE;
+  }
+
+  private static long device(long imei, long version) {
     return imei == Digits.NONE || version == Digits.NONE
         ? imei
         : imei * VERSIONS + version % VERSIONS;

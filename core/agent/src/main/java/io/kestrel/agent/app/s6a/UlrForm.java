@@ -96,11 +96,8 @@ final class UlrForm extends Form {
 
   @Override
   public boolean fits(Gist gist, Message request, Particulars ulr) {
-    ulr.device =
-        gist.has(Gist.Part.TERMINAL)
-            ? Terminal.device(gist.at(Gist.Part.TERMINAL, request))
-            : Digits.NONE;
-    return !gist.has(Gist.Part.EUTRAN_REQUEST) && visited.isAbroadFor(ulr.imsi) == roaming;
+    ulr.device = Terminal.device(gist, request);
+    return visited.isAbroadFor(ulr.imsi) == roaming;
   }
 
   @Override

@@ -12,24 +12,26 @@ final class VectorTemplate {
   static final VectorTemplate UTRAN =
       new VectorTemplate(Avp.UTRAN_VECTOR, Avp.CONFIDENTIALITY_KEY, Avp.INTEGRITY_KEY);
 
-  private static final int WORDS = Vector.BYTES / Long.BYTES;
+  /** RAND, AUTN and each half of the keys have so many. */
+  private static final int BLOCK_BYTES = 16;
 
   private final byte[] avps;
   private final int itemAt;
-
-  /** Where each 8 bytes of a {@link Vector} go. */
-  private final int[] wordAt = new int[WORDS];
+  private final int randAt;
+  private final int xresAt;
+  private final int autnAt;
+  private final int keysAt;
+  private final int secondHalfAt;
 
   private VectorTemplate(Avp kind, Avp... keys) {
     MessageWriter out = new MessageWriter().beginGroup(kind);
     itemAt = out.reserveOctets(Avp.ITEM_NUMBER, Integer.BYTES);
-    reserve(out, Avp.RAND, 0, Vector.XRES);
-    reserve(out, Avp.XRES, Vector.XRES, Vector.AUTN);
-    reserve(out, Avp.AUTN, Vector.AUTN, Vector.KEYS);
-    int keyBytes = (Vector.BYTES - Vector.KEYS) / keys.length;
-    for (int i = 0; i < keys.length; i++) {
-      reserve(out, keys[i], Vector.KEYS + i * keyBytes, Vector.KEYS + (i + 1) * keyBytes);
-    }
+    randAt = out.reserveOctets(Avp.RAND, BLOCK_BYTES);
+    xresAt = out.reserveOctets(Avp.XRES, Long.BYTES);
+    autnAt = out.reserveOctets(Avp.AUTN, BLOCK_BYTES);
+    keysAt = out.reserveOctets(keys[0], 2 * BLOCK_BYTES / keys.length);
+    secondHalfAt =
+        keys.length == 1 ? keysAt + BLOCK_BYTES : out.reserveOctets(keys[1], BLOCK_BYTES);
     avps = out.endGroup().toBytes();
   }
 
@@ -41,17 +43,16 @@ final class VectorTemplate {
       int base = out.length();
       byte[] message = out.putEncoded(avps).array();
       BigEndian.putInt(message, base + itemAt, item);
-      for (int word = 0; word < WORDS; word++) {
-        LittleEndian.putLong(
-            message, base + wordAt[word], LittleEndian.getLong(vectors, at + word * Long.BYTES));
-      }
+      copyBlock(vectors, at, message, base + randAt);
+      LittleEndian.putLong(message, base + xresAt, LittleEndian.getLong(vectors, at + Vector.XRES));
+      copyBlock(vectors, at + Vector.AUTN, message, base + autnAt);
+      copyBlock(vectors, at + Vector.KEYS, message, base + keysAt);
+      copyBlock(vectors, at + Vector.KEYS + BLOCK_BYTES, message, base + secondHalfAt);
     }
   }
 
-  private void reserve(MessageWriter out, Avp avp, int from, int to) {
-    int data = out.reserveOctets(avp, to - from);
-    for (int at = from; at < to; at += Long.BYTES) {
-      wordAt[at / Long.BYTES] = data + at - from;
-    }
+  private static void copyBlock(byte[] from, int start, byte[] to, int at) {
+    LittleEndian.putLong(to, at, LittleEndian.getLong(from, start));
+    LittleEndian.putLong(to, at + Long.BYTES, LittleEndian.getLong(from, start + Long.BYTES));
   }
 }
