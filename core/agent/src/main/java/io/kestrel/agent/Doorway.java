@@ -1,6 +1,5 @@
 package io.kestrel.agent;
 
-import io.kestrel.codec.Invariant;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.overload.Admission;
@@ -12,6 +11,7 @@ import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Invariant;
 import io.kestrel.diameter.AnswerRun;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
@@ -237,8 +237,7 @@ final class Doorway {
     }
     PackedEnvelope.endAnswer(out, packed, 0);
     peers.traces().offer(subscriber, like.link.host(), false, out.array(), 0);
-    boolean goesOn =
-        arrival.isExcess() && glancesAtRun(like, request);
+    boolean goesOn = arrival.isExcess() && glancesAtRun(like, request);
     send(like.link, like.work, request, result, goesOn ? repeats : null, like.offersDoic, arrival);
   }
 

@@ -135,7 +135,9 @@ final class FlatRequests {
       return false;
     }
     particulars.imsi =
-        gist.has(Gist.Part.USER_NAME) ? DigitAvps.text(gist, Gist.Part.USER_NAME, request) : Digits.NONE;
+        gist.has(Gist.Part.USER_NAME)
+            ? DigitAvps.text(gist, Gist.Part.USER_NAME, request)
+            : Digits.NONE;
     particulars.msisdn =
         gist.has(Gist.Part.MSISDN)
             ? RequestFields.numberBeside(

@@ -1,7 +1,5 @@
 package io.kestrel.agent;
 
-import io.kestrel.diameter.Message;
-import io.kestrel.diameter.Shape;
 import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.Form;
 import io.kestrel.agent.app.Handler;
@@ -15,7 +13,9 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Gist;
+import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.diameter.Shape;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.protocol.Digits;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +92,9 @@ final class Precedent implements Serving.Served {
     destinationRealm = link.fields().destinationRealm();
   }
 
-  /** A request with its gist has followed another, and lacked its shape. That may be the rare one. */
+  /**
+   * A request with its gist has followed another, and lacked its shape. That may be the rare one.
+   */
   void onOtherShape(Gist read, Message request) {
     if (otherShapes++ % SHAPES_MISSED == 0) {
       shape = read.shapeOf(request);

@@ -2,8 +2,6 @@ package io.kestrel.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Subscription;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
@@ -21,8 +19,10 @@ import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToAgent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -171,7 +171,7 @@ class PrecedentsTest {
     return peer.ulr(imsi, plmn, 1004, random.nextBoolean() ? 0x22 : 2)
         .beginGroup(Avp.TERMINAL_INFORMATION)
         .putText(Avp.IMEI, "3500000000" + random.nextInt(1000, 9999))
-.putText(Avp.SOFTWARE_VERSION, "0" + random.nextInt(10))
+        .putText(Avp.SOFTWARE_VERSION, "0" + random.nextInt(10))
         .endGroup()
         .beginGroup(Avp.ACTIVE_APN)
         .putInt32(Avp.CONTEXT_IDENTIFIER, random.nextInt())

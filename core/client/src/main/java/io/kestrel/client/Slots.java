@@ -3,8 +3,8 @@ package io.kestrel.client;
 import java.util.Arrays;
 
 /**
- * The memory of {@link FlatCalls}. A slot is a few adjacent cells, and its number is that of
- * the first. Slots are given out in the order of their addresses, so calls that start together lie
+ * The memory of {@link FlatCalls}. A slot is a few adjacent cells, and its number is that of the
+ * first. Slots are given out in the order of their addresses, so calls that start together lie
  * together, and their answers find them on a few pages.
  */
 final class Slots {

@@ -72,8 +72,8 @@ public final class AvpReader {
   boolean findEither(Avp one, Avp other) {
     do {
       if (one != Avp.UNKNOWN && other != Avp.UNKNOWN) {
- skipAllBut(one.code, other.code);
-}
+        skipAllBut(one.code, other.code);
+      }
       if (!next()) {
         return false;
       }

@@ -1,7 +1,7 @@
 package io.kestrel.diameter;
 
-import io.kestrel.codec.LittleEndian;
 import io.kestrel.codec.BigEndian;
+import io.kestrel.codec.LittleEndian;
 import java.util.stream.LongStream;
 
 /** Decimal digits as text, eight at a time. */

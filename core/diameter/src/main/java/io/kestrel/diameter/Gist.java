@@ -1,8 +1,8 @@
 package io.kestrel.diameter;
 
-import java.util.stream.IntStream;
 import io.kestrel.codec.BigEndian;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 

@@ -234,7 +234,8 @@ public final class MessageWriter {
     int start = grow(headerBytes + dataBytes + 3 & ~3);
     byte[] to = bytes;
     BigEndian.putInt(to, length - 4, 0);
-    BigEndian.putLong(to, start, (long) code << 32 | (flags & 0xffL) << 24 | headerBytes + dataBytes);
+    BigEndian.putLong(
+        to, start, (long) code << 32 | (flags & 0xffL) << 24 | headerBytes + dataBytes);
     if (headerBytes == 12) {
       BigEndian.putInt(to, start + 8, vendor);
     }

@@ -38,7 +38,9 @@ public final class Shape {
     sessionHead = head & ~LENGTH;
     tail =
         Arrays.copyOfRange(
-            request.bytes(), session + Gist.paddedLength(head), request.offset() + request.length());
+            request.bytes(),
+            session + Gist.paddedLength(head),
+            request.offset() + request.length());
   }
 
   /** What {@link #starts} count from, in a request that fits. */

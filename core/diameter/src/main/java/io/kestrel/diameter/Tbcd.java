@@ -45,7 +45,8 @@ public final class Tbcd {
   /** The same for 1 to 16 digits, with the first octet highest and zeros behind the last. */
   public static long octetsOf(long packed, int count) {
     int unusedBits = 4 * (Decimal.MOST_DIGITS - count);
-    long nibbles = Decimal.nibblesOf(packed) << unusedBits | (long) (count & 1) * FILLER << unusedBits - 4;
+    long nibbles =
+        Decimal.nibblesOf(packed) << unusedBits | (long) (count & 1) * FILLER << unusedBits - 4;
     return (nibbles & LOW_NIBBLES) << 4 | nibbles >>> 4 & LOW_NIBBLES;
   }
 

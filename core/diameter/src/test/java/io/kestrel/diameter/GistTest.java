@@ -3,11 +3,11 @@ package io.kestrel.diameter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.BigEndian;
-import java.util.HexFormat;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
-import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -110,7 +110,9 @@ class GistTest {
             digitsOf(request.avps().require(Avp.TERMINAL_INFORMATION).group().require(Avp.IMEI)));
     AvpReader vectors = request.avps().require(Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO).group();
     assertThat(gist.int32(Gist.Part.EUTRAN_VECTORS, request))
-        .isEqualTo(BigEndian.getInt(request.bytes(), vectors.require(Avp.NUMBER_OF_REQUESTED_VECTORS).dataOffset()));
+        .isEqualTo(
+            BigEndian.getInt(
+                request.bytes(), vectors.require(Avp.NUMBER_OF_REQUESTED_VECTORS).dataOffset()));
     assertThat(packedAnswer(gist, request)).isEqualTo(answer(request));
     var glance = new Glance();
     glance.at(request);
@@ -127,7 +129,9 @@ class GistTest {
       outline.append(avps.avp()).append(' ');
       if (avps.avp() == Avp.TERMINAL_INFORMATION
           || avps.avp() == Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO) {
-        for (AvpReader members = avps.group(); members.next(); ) { outline.append('>').append(members.avp()).append(' '); }
+        for (AvpReader members = avps.group(); members.next(); ) {
+          outline.append('>').append(members.avp()).append(' ');
+        }
       }
     }
     return outline.toString();

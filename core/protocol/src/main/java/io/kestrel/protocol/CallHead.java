@@ -1,8 +1,8 @@
 package io.kestrel.protocol;
 
-import io.kestrel.codec.LittleEndian;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.LittleEndian;
 
 /**
  * What comes before the request in a call.

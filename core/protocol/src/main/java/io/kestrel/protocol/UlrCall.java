@@ -1,8 +1,8 @@
 package io.kestrel.protocol;
 
-import io.kestrel.codec.LittleEndian;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.LittleEndian;
 
 /**
  * The fields of a {@link Request.UpdateLocation}.
@@ -49,8 +49,7 @@ public final class UlrCall {
     LittleEndian.putLong(bytes, at + 8, connection);
     bytes[at + 16] = (byte) (retransmitted ? 1 : 0);
     LittleEndian.putInt(bytes, at + 17, ratRestriction);
-    out.putShort(flags).putAdded(DEVICE, device, Digits.NONE)
-        .putAdded(VISIT, visit, Visit.NONE);
+    out.putShort(flags).putAdded(DEVICE, device, Digits.NONE).putAdded(VISIT, visit, Visit.NONE);
   }
 
   public UlrCall read(Decoder in) {

@@ -1,11 +1,11 @@
 package io.kestrel.agent.messages;
 
 import io.kestrel.codec.BigEndian;
-import io.kestrel.diameter.Message;
-import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Decimal;
+import io.kestrel.diameter.Gist;
+import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.Tbcd;

@@ -54,8 +54,8 @@ public final class Gate {
   private static final int REFUSED_WINDOWS = 4;
 
   /**
-   * A sender's calls start in a row, while all that they need is in the cache. Between these bounds,
-   * each sender has its turn within one window.
+   * A sender's calls start in a row, while all that they need is in the cache. Between these
+   * bounds, each sender has its turn within one window.
    */
   private static final int LEAST_IN_A_ROW = 4;
 

@@ -1,9 +1,9 @@
 package io.kestrel.agent.app.s6a;
 
-import io.kestrel.diameter.Application;
 import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.Results;
+import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;

@@ -1,9 +1,9 @@
 package io.kestrel.agent.app.s6a;
 
-import io.kestrel.diameter.Application;
 import io.kestrel.agent.messages.ApnEncoder;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.codec.Decoder;
+import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Attribute;

@@ -1,11 +1,11 @@
 package io.kestrel.agent.app.s6a;
 
-import io.kestrel.diameter.Message;
-import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Decimal;
 import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Gist;
+import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Digits;
 
 /**
