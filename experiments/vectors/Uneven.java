@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 
 /**
  * What AIRs of one to five vectors cost beside AIRs of two, and what it would save to hash the
- * KASMEs of 32 AIRs in stages. Compile it against the built jars. See journal/flat-misses.md.
+ * KASMEs of 32 AIRs in stages. Compile it against the jars of commit a6a05366. See journal/flat-misses.md.
  */
 public final class Uneven {
   static final int[] COUNTS = {1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 5};

@@ -3,14 +3,12 @@ package io.kestrel.aka;
 import static io.kestrel.aka.Libcrypto.failure;
 import static io.kestrel.aka.Libcrypto.function;
 import static io.kestrel.aka.Libcrypto.require;
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.ref.Reference.reachabilityFence;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Cleaner;
 
@@ -18,8 +16,9 @@ import java.lang.ref.Cleaner;
  * AES-128 on single blocks, from the host's OpenSSL. Each AIR brings a new key, and the JDK takes
  * over three times as long to expand one, and leaves 500 bytes of garbage.
  */
-final class Aes {
+final class Aes extends NativeBytes {
   static final int BLOCK_BYTES = 16;
+  static final int MOST_BYTES = 20 * BLOCK_BYTES;
 
   private static final long NULL = 0;
   private static final Cleaner CLEANER = Cleaner.create();
@@ -37,7 +36,7 @@ final class Aes {
           ECB.function(CipherProvider.ENCRYPT_INIT),
           JAVA_INT,
           JAVA_LONG,
-          ADDRESS,
+          JAVA_LONG,
           JAVA_LONG,
           JAVA_LONG,
           JAVA_LONG,
@@ -51,23 +50,21 @@ final class Aes {
           ECB.function(CipherProvider.CIPHER),
           JAVA_INT,
           JAVA_LONG,
-          ADDRESS,
-          ADDRESS,
           JAVA_LONG,
-          ADDRESS,
+          JAVA_LONG,
+          JAVA_LONG,
+          JAVA_LONG,
           JAVA_LONG);
 
-  private final byte[] key = new byte[BLOCK_BYTES];
-  private final MemorySegment keySegment = MemorySegment.ofArray(key);
-  private final MemorySegment written = MemorySegment.ofArray(new long[1]);
-  private final MemorySegment plain;
-  private final MemorySegment encrypted;
+  private static final int PLAIN = 0;
+  private static final int ENCRYPTED = PLAIN + MOST_BYTES;
+  private static final int KEY = ENCRYPTED + MOST_BYTES;
+  private static final int WRITTEN = KEY + BLOCK_BYTES;
+
   private final long context;
 
-  /** {@link #encrypt} reads the one array and writes the other, which is as long. */
-  Aes(byte[] plain, byte[] encrypted) {
-    this.plain = MemorySegment.ofArray(plain);
-    this.encrypted = MemorySegment.ofArray(encrypted).asSlice(0, plain.length);
+  Aes() {
+    super(WRITTEN + Long.BYTES);
     try {
       long made = (long) NEW.invokeExact(ECB.context);
       require(made != NULL);
@@ -76,21 +73,35 @@ final class Aes {
     } catch (Throwable e) {
       throw failure(e);
     }
-    init();
+    setKey(0, 0);
   }
 
-  /** Takes the first 16 bytes. */
-  void setKey(byte[] source) {
-    System.arraycopy(source, 0, key, 0, BLOCK_BYTES);
-    init();
+  void setKey(long high, long low) {
+    putLong(KEY, high);
+    putLong(KEY + Long.BYTES, low);
+    try {
+      long key = address + KEY;
+      require((int) INIT.invokeExact(context, key, (long) BLOCK_BYTES, NULL, 0L, NULL) == 1);
+    } catch (Throwable e) {
+      throw failure(e);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  void putPlain(int offset, long high, long low) {
+    putLong(PLAIN + offset, high);
+    putLong(PLAIN + offset + Long.BYTES, low);
   }
 
   /** Encrypts the first blocks, each by itself. */
   void encrypt(int length) {
     try {
-      long bytes = length;
-      require(bytes >= 0 && bytes <= plain.byteSize());
-      require((int) CIPHER.invokeExact(context, encrypted, written, bytes, plain, bytes) == 1);
+      require(length >= 0 && length <= MOST_BYTES);
+      long out = address + ENCRYPTED;
+      long in = address + PLAIN;
+      long size = length;
+      require((int) CIPHER.invokeExact(context, out, address + WRITTEN, size, in, size) == 1);
     } catch (Throwable e) {
       throw failure(e);
     } finally {
@@ -98,14 +109,9 @@ final class Aes {
     }
   }
 
-  private void init() {
-    try {
-      require((int) INIT.invokeExact(context, keySegment, (long) BLOCK_BYTES, NULL, 0L, NULL) == 1);
-    } catch (Throwable e) {
-      throw failure(e);
-    } finally {
-      reachabilityFence(this);
-    }
+  /** Half a block. */
+  long encrypted(int offset) {
+    return getLong(ENCRYPTED + offset);
   }
 
   private static void free(long context) {

@@ -1,7 +1,6 @@
 package io.kestrel.aka;
 
 import static io.kestrel.codec.BigEndian.getLong;
-import static io.kestrel.codec.BigEndian.putLong;
 
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
@@ -16,6 +15,7 @@ public final class AuthenticationCentre {
   private final AkaPrime akaPrime = new AkaPrime();
   private final FiveGAka fiveG = new FiveGAka();
   private final Kasme[] kasmes = new Kasme[Milenage.MAX_RANDS];
+  private final NativeBytes vectors = new NativeBytes(Milenage.MAX_RANDS * Vector.BYTES);
 
   /** RAND comes from {@code random.nextLong}, which must be unpredictable in production. */
   public AuthenticationCentre(RandomGenerator random) {
@@ -41,33 +41,43 @@ public final class AuthenticationCentre {
   /** Writes up to five, whose SEQs rise by one. Their hashes overlap. */
   public void eutranVectors(
       long firstSqn, int count, int amf, int visitedPlmn, byte[] out, int offset) {
-    quintets(firstSqn, count, amf | Vector.SEPARATION_BIT, out, offset);
-    for (int i = 0, at = offset; i < count; i++, at += Vector.BYTES) {
-      kasmes[i].hashInner(
-          visitedPlmn, getLong(out, at + Vector.AUTN) >>> 16, out, at + Vector.KEYS);
+    if (count == 0) {
+      return;
+    }
+    compute(firstSqn, count, amf | Vector.SEPARATION_BIT);
+    for (int i = 0; i < count; i++) {
+      long maskedSqn = putHead(i, firstSqn, amf | Vector.SEPARATION_BIT);
+      Kasme kasme = kasmes[i];
+      for (int at = 0; at < Kasme.BYTES; at += Long.BYTES) {
+        kasme.setKey(at, milenage.keys(at));
+      }
+      kasme.hashInner(visitedPlmn, maskedSqn);
     }
     for (int i = 0; i < count; i++) {
       kasmes[i].hashOuter();
     }
     for (int i = 0; i < count; i++) {
-      kasmes[i].copyTo(out, offset + i * Vector.BYTES + Vector.KEYS);
+      for (int at = 0; at < Kasme.BYTES; at += Long.BYTES) {
+        vectors.putLong(i * Vector.BYTES + Vector.KEYS + at, kasmes[i].result(at));
+      }
     }
+    vectors.copyTo(out, offset, count * Vector.BYTES);
   }
 
   /** Writes a vector with CK and IK. */
   public void utranVector(long sqn, int amf, byte[] out, int offset) {
-    quintets(sqn, 1, amf & ~Vector.SEPARATION_BIT, out, offset);
+    quintet(sqn, amf & ~Vector.SEPARATION_BIT, out, offset);
   }
 
   /** Writes a vector with CK' and IK', which are bound to the access network's name. */
   public void akaPrimeVector(long sqn, int amf, byte[] accessNetwork, byte[] out, int offset) {
-    quintets(sqn, 1, amf | Vector.SEPARATION_BIT, out, offset);
+    quintet(sqn, amf | Vector.SEPARATION_BIT, out, offset);
     akaPrime.derive(accessNetwork, out, offset);
   }
 
   /** Writes a vector with KAUSF and XRES*, which are bound to a network: 1000 × MCC + MNC. */
   public void fiveGVector(long sqn, int amf, int network, byte[] out, int offset) {
-    quintets(sqn, 1, amf | Vector.SEPARATION_BIT, out, offset);
+    quintet(sqn, amf | Vector.SEPARATION_BIT, out, offset);
     fiveG.derive(network, out, offset);
   }
 
@@ -79,22 +89,33 @@ public final class AuthenticationCentre {
     return milenage.macS() == getLong(randThenAuts, Vector.MAC_S) ? sqn : -1;
   }
 
-  private void quintets(long firstSqn, int count, int amf, byte[] out, int offset) {
-    if (count == 0) {
-      return;
+  private void quintet(long sqn, int amf, byte[] out, int offset) {
+    compute(sqn, 1, amf);
+    putHead(0, sqn, amf);
+    vectors.copyTo(out, offset, Vector.KEYS);
+    milenage.ckThenIk(out, offset + Vector.KEYS);
+  }
+
+  /** Draws the RANDs too. */
+  private void compute(long firstSqn, int count, int amf) {
+    for (int i = 0; i < count; i++) {
+      long high = random.nextLong();
+      long low = random.nextLong();
+      milenage.setRand(i, high, low); // It refuses a sixth.
+      vectors.putLong(i * Vector.BYTES, high);
+      vectors.putLong(i * Vector.BYTES + Long.BYTES, low);
     }
-    for (int i = 0, at = offset; i < count; i++, at += Vector.BYTES) {
-      putLong(out, at, random.nextLong());
-      putLong(out, at + 8, random.nextLong());
-    }
-    milenage.computeAll(out, offset, count, firstSqn, amf);
-    for (int i = 0, at = offset; i < count; i++, at += Vector.BYTES) {
-      long sqn = Sqn.of(Sqn.seq(firstSqn) + i, Sqn.ind(firstSqn));
-      milenage.select(i);
-      putLong(out, at + Vector.XRES, milenage.res());
-      putLong(out, at + Vector.AUTN, (sqn ^ milenage.ak()) << 16 | amf & 0xffff);
-      putLong(out, at + Vector.MAC_A, milenage.macA());
-      milenage.ckThenIk(out, at + Vector.KEYS);
-    }
+    milenage.computeAll(count, firstSqn, amf);
+  }
+
+  /** Selects a vector, writes its XRES and AUTN, and returns SQN xor AK. */
+  private long putHead(int vector, long firstSqn, int amf) {
+    milenage.select(vector);
+    long maskedSqn = Sqn.of(Sqn.seq(firstSqn) + vector, Sqn.ind(firstSqn)) ^ milenage.ak();
+    int at = vector * Vector.BYTES;
+    vectors.putLong(at + Vector.XRES, milenage.res());
+    vectors.putLong(at + Vector.AUTN, maskedSqn << 16 | amf & 0xffff);
+    vectors.putLong(at + Vector.MAC_A, milenage.macA());
+    return maskedSqn;
   }
 }

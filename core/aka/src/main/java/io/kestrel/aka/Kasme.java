@@ -3,8 +3,6 @@ package io.kestrel.aka;
 import static io.kestrel.codec.BigEndian.getLong;
 import static io.kestrel.codec.BigEndian.putLong;
 
-import java.util.Arrays;
-
 /**
  * Derives KASME (TS 33.401 Annex A.2). One thread reuses an instance.
  *
@@ -23,8 +21,10 @@ public final class Kasme {
   private final ShortHash outer = new ShortHash(BLOCK_BYTES + BYTES);
 
   public Kasme() {
-    Arrays.fill(inner.message, 0, BLOCK_BYTES, (byte) IPAD);
-    Arrays.fill(outer.message, 0, BLOCK_BYTES, (byte) OPAD);
+    for (int at = 0; at < BLOCK_BYTES; at += Long.BYTES) {
+      inner.putLong(at, IPAD);
+      outer.putLong(at, OPAD);
+    }
   }
 
   /**
@@ -34,30 +34,39 @@ public final class Kasme {
    * @param maskedSqn SQN xor AK
    */
   public void derive(int visitedPlmn, long maskedSqn, byte[] keys, int offset) {
-    hashInner(visitedPlmn, maskedSqn, keys, offset);
+    for (int at = 0; at < BYTES; at += Long.BYTES) {
+      setKey(at, getLong(keys, offset + at));
+    }
+    hashInner(visitedPlmn, maskedSqn);
     hashOuter();
-    copyTo(keys, offset);
+    for (int at = 0; at < BYTES; at += Long.BYTES) {
+      putLong(keys, offset + at, result(at));
+    }
+  }
+
+  /** Takes eight bytes of CK and IK. */
+  void setKey(int offset, long bytes) {
+    inner.putLong(offset, bytes ^ IPAD);
+    outer.putLong(offset, bytes ^ OPAD);
   }
 
   /** The first of three steps. Instances that take each step in turn need about half the time. */
-  void hashInner(int visitedPlmn, long maskedSqn, byte[] keys, int offset) {
-    for (int at = 0; at < BYTES; at += Long.BYTES) {
-      long key = getLong(keys, offset + at);
-      putLong(inner.message, at, key ^ IPAD);
-      putLong(outer.message, at, key ^ OPAD);
-    }
+  void hashInner(int visitedPlmn, long maskedSqn) {
     // FC = 0x10, the serving network and its length 3, the masked SQN and its length 6.
-    putLong(inner.message, BLOCK_BYTES, 0x10L << 56 | (visitedPlmn & 0xffffffL) << 32 | 3 << 16);
-    putLong(inner.message, BLOCK_BYTES + 6, maskedSqn << 16 | 6);
+    inner.putLong(BLOCK_BYTES, 0x10L << 56 | (visitedPlmn & 0xffffffL) << 32 | 3 << 16);
+    inner.putLong(BLOCK_BYTES + 6, maskedSqn << 16 | 6);
     inner.compute();
   }
 
   void hashOuter() {
-    inner.copyTo(outer.message, BLOCK_BYTES);
+    for (int at = 0; at < BYTES; at += Long.BYTES) {
+      outer.putLong(BLOCK_BYTES + at, inner.hash(at));
+    }
     outer.compute();
   }
 
-  void copyTo(byte[] out, int offset) {
-    outer.copyTo(out, offset);
+  /** Eight bytes of KASME. */
+  long result(int offset) {
+    return outer.hash(offset);
   }
 }

@@ -3,12 +3,10 @@ package io.kestrel.aka;
 import static io.kestrel.aka.Libcrypto.failure;
 import static io.kestrel.aka.Libcrypto.function;
 import static io.kestrel.aka.Libcrypto.require;
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.ref.Reference.reachabilityFence;
 
-import io.kestrel.codec.BigEndian;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /**
@@ -16,54 +14,51 @@ import java.lang.invoke.MethodHandle;
  * That is so few instructions that the processor runs the next call beside it, unless the result is
  * read in between. The JDK's hashes do not overlap.
  */
-final class ShortHash {
+final class ShortHash extends NativeBytes {
   private static final int PADDED_BYTES = 128;
-  private static final int HASH_WORDS = 8;
 
-  /** SHA256_CTX of openssl/sha.h, which begins with the hash so far. */
-  private static final int CONTEXT_WORDS = 28;
+  /** SHA256_CTX of openssl/sha.h, which begins with the hash so far, in eight native words. */
+  private static final int CONTEXT = PADDED_BYTES;
+
+  private static final int CONTEXT_BYTES = 112;
 
   private static final MethodHandle UPDATE =
-      function("SHA256_Update", JAVA_INT, ADDRESS, ADDRESS, JAVA_LONG);
-  private static final int[] INITIAL = new int[CONTEXT_WORDS];
-
-  static {
-    try {
-      MethodHandle init = function("SHA256_Init", JAVA_INT, ADDRESS);
-      require((int) init.invokeExact(MemorySegment.ofArray(INITIAL)) == 1);
-    } catch (Throwable e) {
-      throw failure(e);
-    }
-  }
-
-  /** The caller writes the message, and leaves the padding behind it alone. */
-  final byte[] message = new byte[PADDED_BYTES];
-
-  private final MemorySegment messageSegment = MemorySegment.ofArray(message);
-  private final int[] context = INITIAL.clone();
-  private final MemorySegment contextSegment = MemorySegment.ofArray(context);
+      function("SHA256_Update", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle INIT = function("SHA256_Init", JAVA_INT, JAVA_LONG);
 
   /** For messages of one length, from 56 to 119 bytes. FIPS 180-4 5.1.1 gives the padding. */
   ShortHash(int messageBytes) {
-    message[messageBytes] = (byte) 0x80;
-    BigEndian.putLong(message, PADDED_BYTES - Long.BYTES, (long) messageBytes * Byte.SIZE);
-  }
-
-  void compute() {
-    // Whole blocks leave nothing else behind but a length, which only SHA256_Final would read.
-    System.arraycopy(INITIAL, 0, context, 0, HASH_WORDS);
+    super(CONTEXT + CONTEXT_BYTES);
+    putLong(messageBytes, 0x80L << 56);
+    putLong(PADDED_BYTES - Long.BYTES, (long) messageBytes * Byte.SIZE);
     try {
-      require((int) UPDATE.invokeExact(contextSegment, messageSegment, (long) PADDED_BYTES) == 1);
+      require((int) INIT.invokeExact(address + CONTEXT) == 1);
     } catch (Throwable e) {
       throw failure(e);
+    } finally {
+      reachabilityFence(this);
     }
   }
 
-  /** Writes the 32 bytes that were last computed. */
-  void copyTo(byte[] out, int offset) {
-    for (int word = 0; word < HASH_WORDS; word += 2) {
-      long pair = (long) context[word] << Integer.SIZE | Integer.toUnsignedLong(context[word + 1]);
-      BigEndian.putLong(out, offset + word * Integer.BYTES, pair);
+  /** The caller has written the message from offset 0, and left the padding behind it alone. */
+  void compute() {
+    // Whole blocks leave nothing else behind but a length, which only SHA256_Final would read.
+    putInts(CONTEXT, 0x6a09e667_bb67ae85L); // FIPS 180-4 5.3.3
+    putInts(CONTEXT + 8, 0x3c6ef372_a54ff53aL);
+    putInts(CONTEXT + 16, 0x510e527f_9b05688cL);
+    putInts(CONTEXT + 24, 0x1f83d9ab_5be0cd19L);
+    try {
+      long context = address + CONTEXT;
+      require((int) UPDATE.invokeExact(context, address, (long) PADDED_BYTES) == 1);
+    } catch (Throwable e) {
+      throw failure(e);
+    } finally {
+      reachabilityFence(this);
     }
+  }
+
+  /** Eight of the 32 bytes that were last computed. */
+  long hash(int offset) {
+    return getInts(CONTEXT + offset);
   }
 }

@@ -350,9 +350,11 @@ public final class SubscriberTable {
   }
 
   public void readKeys(int row, byte[] into) {
-    for (int at = 0; at < Subscriber.KEYS_BYTES; at += Long.BYTES) {
-      LittleEndian.putLong(into, at, rows.getLong(row, KEYS + at));
-    }
+    // A loop's checks take three times the instructions.
+    LittleEndian.putLong(into, 0, rows.getLong(row, KEYS));
+    LittleEndian.putLong(into, 8, rows.getLong(row, KEYS + 8));
+    LittleEndian.putLong(into, 16, rows.getLong(row, KEYS + 16));
+    LittleEndian.putLong(into, 24, rows.getLong(row, KEYS + 24));
   }
 
   /** Tells two sites' keys apart. */
