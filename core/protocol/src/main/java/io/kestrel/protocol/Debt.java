@@ -63,7 +63,10 @@ public record Debt(
     AMF_ANEW,
     AMF_MOVE_TO_MME,
     AMF_ANEW_AT_MME,
-    // What is owed to {@link #UNSEEN} nodes, from level 10 on.
+    // From level 10 on, the RTR of a revoked SIM that its S-CSCF or AAA server has refused.
+    REFUSED_TERMINATION,
+    AAA_REFUSED_TERMINATION,
+    // What is owed to {@link #UNSEEN} nodes.
     /** A cut-off at AMFs and AAA servers that waits for the Reset of a migrated range. */
     UNSEEN_CUT_OFF,
     /** The same for a SIM that was replaced or deleted. */
@@ -77,7 +80,11 @@ public record Debt(
     }
 
     public boolean isOfAmf() {
-      return compareTo(AMF_WITHDRAWAL) >= 0 && !isOfUnseen();
+      return compareTo(AMF_WITHDRAWAL) >= 0 && !needsLevel10();
+    }
+
+    public boolean needsLevel10() {
+      return compareTo(REFUSED_TERMINATION) >= 0;
     }
 
     public boolean isOfUnseen() {
@@ -85,11 +92,16 @@ public record Debt(
     }
 
     public boolean isOfServingNode() {
-      return (compareTo(AAA_TERMINATION) >= 0 && compareTo(AAA_PROFILE) <= 0) || isOfAmf();
+      return (compareTo(AAA_TERMINATION) >= 0 && compareTo(AAA_PROFILE) <= 0)
+          || this == AAA_REFUSED_TERMINATION
+          || isOfAmf();
     }
 
     public boolean isOfRtr() {
-      return this == PERMANENT_TERMINATION || this == NEW_SERVER_ASSIGNED || this == SERVER_CHANGE;
+      return this == PERMANENT_TERMINATION
+          || this == NEW_SERVER_ASSIGNED
+          || this == SERVER_CHANGE
+          || this == REFUSED_TERMINATION;
     }
   }
 

@@ -362,7 +362,7 @@ public sealed interface Maintenance extends Request {
 
     @Override
     public Level level() {
-      if (debt.cause().isOfUnseen()) {
+      if (debt.cause().needsLevel10()) {
         return Level.V10;
       }
       return debt.cause().isOfServingNode() ? Level.V9 : Level.V8;

@@ -64,7 +64,7 @@ paths:
                 peer: {type: object, properties: {host: {type: string}, realm: {type: string}}}
                 cause: {type: string, enum: [NEW_MME, PERMANENT_TERMINATION, NEW_SERVER_ASSIGNED, SERVER_CHANGE, OLD_SIM, OLD_SIM_CUT_OFF, NEW_PROFILE, NEW_DATA,
                         AAA_TERMINATION, AAA_REPLACEMENT, AAA_PROFILE, AMF_WITHDRAWAL, AMF_OLD_SIM, AMF_DATA, AMF_MOVE, AMF_ANEW, AMF_MOVE_TO_MME, AMF_ANEW_AT_MME,
-                        UNSEEN_CUT_OFF, UNSEEN_OLD_SIM, UNSEEN_REFRESH]}
+                        REFUSED_TERMINATION, AAA_REFUSED_TERMINATION, UNSEEN_CUT_OFF, UNSEEN_OLD_SIM, UNSEEN_REFRESH]}
                 amf: {type: object, description: "In place of the peer, for an AMF's causes. As in a subscriber's servingNodes."}
                 subscription: {type: object, description: "Needed for NEW_DATA, a PNR. As in a subscriber's ims."}
                 formerMsisdn: {type: string, description: For a PNR about a number that the subscriber has lost}

@@ -195,7 +195,9 @@ public final class ScscfNotices {
   Debt debtOf(Owed rtr) {
     return new Debt(
         rtr.target(),
-        Objects.requireNonNull(CAUSES.get(rtr.kind())),
+        ScscfDebts.outlastsRegistration(rtr)
+            ? Debt.Cause.REFUSED_TERMINATION
+            : Objects.requireNonNull(CAUSES.get(rtr.kind())),
         state.table.identities(rtr.imsi(), rtr.topic()).domains());
   }
 
@@ -203,13 +205,19 @@ public final class ScscfNotices {
   public Answer renew(Applying entry, long imsi, Debt rtr) {
     int row = state.subscribers.findOrAdd(imsi);
     Scscf serving = state.table.scscf(row);
-    if (serving != null && isHostOf(entry, serving, rtr.peer())) {
+    boolean refused = rtr.cause() == Debt.Cause.REFUSED_TERMINATION;
+    if (!refused && serving != null && isHostOf(entry, serving, rtr.peer())) {
       return Answer.DONE;
     }
     if (!state.table.hasRoomFor(rtr.domains())) {
       return Refusal.BUSY.answer();
     }
     state.table.rows.growTo(row + 1); // A table with no rows saves no domains.
+    if (refused) {
+      state.notices.scscfs.renewRefused(
+          entry, imsi, Owed.Kind.TERMINATION, rtr.peer(), state.table.topicOf(rtr.domains()));
+      return Answer.DONE;
+    }
     state.notices.oweInIms(
         imsi,
         CAUSES.keySet().stream()

@@ -115,6 +115,13 @@ public final class ScscfDebts {
         rtr.imsi(), rtr.kind(), rtr.target(), topic, anyWay, entry.index(), rtr.withdrawn());
   }
 
+  /** Owes such an RTR as a backup holds it, whoever serves the subscriber. */
+  public void renewRefused(Applying entry, long imsi, Owed.Kind kind, Host server, long topic) {
+    long anyWay = Carrier.of(Carrier.ANY_ROUTE, entry.site());
+    Withdrawn marks = Owed.REVOKED.and(Owed.REFUSED).withSilences(IGNORED);
+    notices.oweInIms(imsi, kind, server, topic, anyWay, entry.index(), marks);
+  }
+
   /** Its AMF has dropped the phone by itself. It stays owed, and no new SIM waits for it. */
   public void onPurged(Owed rtr) {
     int row = notices.find(rtr.imsi(), rtr.id());

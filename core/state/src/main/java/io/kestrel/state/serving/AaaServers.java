@@ -19,6 +19,7 @@ import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.ScscfDebts;
 import io.kestrel.state.part.EpsAccess;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
@@ -194,6 +195,9 @@ public final class AaaServers implements NodeRules {
 
   /** The same as a backup holds it. */
   public Debt debtOf(Owed owed) {
+    if (ScscfDebts.outlastsRegistration(owed)) {
+      return new Debt(owed.target(), Debt.Cause.AAA_REFUSED_TERMINATION);
+    }
     return new Debt(
         owed.target(),
         KINDS.keySet().stream()
@@ -203,11 +207,12 @@ public final class AaaServers implements NodeRules {
   }
 
   public Answer renew(Applying entry, long imsi, Debt debt) {
-    registrar.renew(
-        entry,
-        subscribers.findOrAdd(imsi),
-        Objects.requireNonNull(KINDS.get(debt.cause())),
-        debt.peer());
+    int row = subscribers.findOrAdd(imsi);
+    if (debt.cause() == Debt.Cause.AAA_REFUSED_TERMINATION) {
+      registrar.renewRefused(entry, row, debt.peer());
+    } else {
+      registrar.renew(entry, row, Objects.requireNonNull(KINDS.get(debt.cause())), debt.peer());
+    }
     return Answer.DONE;
   }
 

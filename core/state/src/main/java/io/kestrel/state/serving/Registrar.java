@@ -458,6 +458,12 @@ final class Registrar implements NodeKind {
     }
   }
 
+  /** The same for an RTR that outlasts a registration. */
+  void renewRefused(Applying entry, int row, Host host) {
+    Owed.Kind termination = Objects.requireNonNull(rules.notices()).termination();
+    notices.scscfs.renewRefused(entry, subscribers.imsi(row), termination, host, OLD_SIM);
+  }
+
   /** Ends every registration of a host that will never return. */
   @Override
   public void forget(Applying entry, long hostKey) {

@@ -554,11 +554,10 @@ class ServingNodesTest {
     assertThat(user.owed()).singleElement().matches(owed -> owed.kind().isRtr());
   }
 
-  @Test
-  @ExpectedToFail(value = "docs/known-issues.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the refused RTR]")
-  void norDoesARestore() {
-    registerTheNewSimPastARefusedRtr(Played.AAA_SERVER);
+  @ParameterizedTest
+  @EnumSource(names = {"AAA_SERVER", "SCSCF"})
+  void norDoesARestore(Played server) {
+    registerTheNewSimPastARefusedRtr(server);
     var page = user.state().eps.records.scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0);
     var restored = OneUser.empty();
 
@@ -566,8 +565,12 @@ class ServingNodesTest {
     page.uncancelled().stream()
         .filter(owed -> owed.debt().cause() != Debt.Cause.CUT_OFF)
         .forEach(owed -> restored.succeed(new Maintenance.Renew(IMSI, owed.debt())));
+    restored.waitLong();
 
-    assertThat(restored.notices()).as("the refused RTR").contains(TERMINATED);
+    assertThat(server.named(restored)).isEqualTo(server.host('a'));
+    assertThat(restored.owed()).anyMatch(owed -> owed.kind().isRtr());
+    restored.answer(CopyOutcome.ACCEPTED);
+    assertThat(server.named(restored)).isNull();
   }
 
   private void registerTheNewSimPastARefusedRtr(Played server) {

@@ -125,7 +125,7 @@ final class PeerRestorer {
     renew(
         end.facts().uncancelled().stream()
             .filter(owed -> owed.debt().cause() != Debt.Cause.NEW_DATA)
-            .filter(owed -> isFinalized || !owed.debt().cause().isOfUnseen())
+            .filter(owed -> isFinalized || !owed.debt().cause().needsLevel10())
             .filter(owed -> backup.choice() != null || !owed.debt().cause().isOfAMove()));
     renew(losses.stream());
     renew(ims.debts().stream());
