@@ -4,7 +4,7 @@
 
 | Seed | Failure | What we know |
 |---|---|---|
-| 2681 | A partition never serves again, even once its bug is cured | The product. Sites b and c halt at an entry that a, which has lost power, was never sent. Then b's disk fills, and a returns. The owner c sends neither follower its further entries, so no `Retry` commits, and each restart holds the entry back from a again. By reading, c has appended b's suspension: b then gets only committed entries, and `Progress.allowedIndex` lifts the embargo on a only for a suspension that is committed. Lifting it sooner could break the word that a was never sent the entry. We would try to suspend nobody while an entry is held back from the other follower. |
+| 2681 | A partition never serves again, even once its bug is cured | [The product's fault](bugs/suspension-meets-an-embargo.md), which is fixed. |
 | 3787 | A report of a full memory gets 2001 where the model allows none | [The model's fault](bugs/model-misses-a-cut-off.md), which is fixed. |
 | 1225 | A site fails 13 of 61 AIRs in a split | A partition was halted by entries without a key, and three subscribers got 4181 at all sites. Until now the checker excused every AIR of a poisoned run. Not traced further. |
 | 2377 | A replica that is cut off sends an AIR away | Not traced. Two seeds of earlier commits failed the same check. In one, the node still waited for its links 3.9 s after its start. |

@@ -63,10 +63,14 @@ final class Attendance {
     return silence.warrantsSuspension(site);
   }
 
-  /** Our own silence proves nothing, since we may have been the one that was cut off. */
+  /**
+   * Our own silence proves nothing, since we may have been the one that was cut off. A follower that
+   * is held back could never commit the suspension, and the other would no longer count.
+   */
   void onMissedByFollower(int site) {
     if (hardState.suspension.latest() == NOBODY
         && silence.warrantsSuspension(site)
+        && !leader.feed(peers.third(site)).isHeldBack()
         && mayChange(site)) {
       env.count(Environment.Event.SITE_SUSPENDED);
       append(Suspension.suspend(hardState.term(), site));

@@ -203,6 +203,10 @@ final class Progress {
     }
   }
 
+  boolean isHeldBack() {
+    return allowedIndex() != Long.MAX_VALUE;
+  }
+
   /** Beside a suspended site, this follower has had every committed entry, and is needed. */
   private long allowedIndex() {
     long allowed = applier.embargo.limit(site, sentIndex);

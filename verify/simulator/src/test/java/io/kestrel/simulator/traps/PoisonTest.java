@@ -294,6 +294,29 @@ class PoisonTest {
     });
   }
 
+  /** Only the returning site could commit a suspension, and it lies behind the entry. */
+  @Test
+  void noSiteIsSuspendedWhileTheEntryIsHeldBackFromTheThird() {
+    tell(s -> {
+      s.node(C).kill();
+      s.run(1000);
+      Runnable cure = poisonDrains(s, 1 << A | 1 << B);
+      s.assertFails(s.operator.call(A, new Maintenance.Drain(0, C, true)));
+      s.run(2000);
+      s.node(C).start();
+      s.run(2000);
+      int owner = s.replica(A).owner();
+      int follower = owner == A ? B : A;
+      s.node(follower).kill();
+      s.run(12_000);
+      cure.run();
+      s.node(follower).start();
+      s.restart(owner);
+      await(s, () -> s.cluster.faultyReplicas().isEmpty() && s.cluster.isServing());
+      s.succeed(s.operator.call(A, new Maintenance.Drain(0, C, false)));
+    });
+  }
+
   /** Site B alone has the entry, and can take its word back only if another gets it. */
   @Test
   void aRestartedSiteHoldsTheEntryBackOnlyFromTheSiteThatItMayHaveNamed() {
