@@ -64,8 +64,8 @@ final class Attendance {
   }
 
   /**
-   * Our own silence proves nothing, since we may have been the one that was cut off. A follower that
-   * is held back could never commit the suspension, and the other would no longer count.
+   * Our own silence proves nothing, since we may have been the one that was cut off. A follower
+   * that is held back could never commit the suspension, and the other would no longer count.
    */
   void onMissedByFollower(int site) {
     if (hardState.suspension.latest() == NOBODY

@@ -118,7 +118,7 @@ final class FaultCommands {
                     .formatted(one.entry(), one.partition())
                 : one.subject()
                     + (discards
-                        ? " is served again. Its kept entries are dropped, but any of release 0.9.0 are applied."
+                        ? " is served again. Its kept writes are dropped. If release 0.9.0 kept them, they may have been acknowledged."
                         : " is served again, and its kept entries are applied."));
       }
     }

@@ -624,7 +624,7 @@ paths:
       operationId: v1PartitionsPartitionFaultsEntryDiscardPost
       x-roles: [operator]
       summary: Drop the entries that were kept, and serve their subscriber again
-      description: One that release 0.9.0 has kept may have been acknowledged, so it is applied instead, unless it is refused.
+      description: One that release 0.9.0 has kept may have been acknowledged. If it hands out SQNs or is a step of a swap, it is applied instead.
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
