@@ -24,7 +24,9 @@ import java.util.function.BooleanSupplier;
  */
 final class Freeing {
   static final long STEP_BYTES = 4 << 20;
-  static final long GENTLE_STEP_BYTES = 1 << 20;
+
+  /** The cache holds a file in pieces of up to this size, and fills one that is cut with zeros. */
+  static final long GENTLE_STEP_BYTES = 2 << 20;
 
   /** Gentle steps take a third of the disk's time at most. */
   private static final int REST_PER_WORK = 2;
@@ -115,7 +117,7 @@ final class Freeing {
 
   /** The start stays whole, since another thread may be reading the header. */
   private static boolean cut(FileChannel nameless, long bytes) throws IOException {
-    long left = nameless.size() - bytes;
+    long left = (nameless.size() - 1) / bytes * bytes;
     if (left < bytes) {
       return false;
     }

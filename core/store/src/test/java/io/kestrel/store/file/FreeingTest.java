@@ -37,6 +37,16 @@ class FreeingTest {
   }
 
   @Test
+  void cutsFallOnTheBordersOfTheCachesPieces() throws IOException {
+    Files.write(large, new byte[BYTES + 1000]);
+    try (var folder = new DiskFolder(dir);
+        var reader = FileChannel.open(large)) {
+      folder.delete("large");
+      assertThat(reader.size() % (2 << 20)).isZero();
+    }
+  }
+
+  @Test
   void aReplacedFileIsCutDownAndItsSuccessorIsNot() throws IOException {
     Files.write(dir.resolve("next"), new byte[BYTES]);
     try (var folder = new DiskFolder(dir);
