@@ -10,7 +10,7 @@ import java.util.concurrent.*;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Four threads that never sleep write a node's log through the real stores, in steps of 0.5 ms. The
+ * Four threads that never sleep write a node's log through the real stores, in steps of 0.5 ms or step=µs. The
  * ways take turns. Run it on four cores:
  *
  * <p>java -cp JARS Flushes.java FOLDER MB_A_SECOND_A_SHARD ROUNDS WAY...
@@ -22,7 +22,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public class Flushes {
   static final int SHARDS = 4;
-  static final long STEP = 500_000, RUN = 1_500_000_000L;
+  static final long RUN = 1_500_000_000L;
   static final MethodHandle CALL = Linker.nativeLinker().downcallHandle(
       Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
       FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
@@ -44,10 +44,10 @@ public class Flushes {
         if (round >= 0) results.computeIfAbsent(way, _ -> new ArrayList<>()).add(one);
       }
     }
-    System.out.println("medians: % of a core for spool, log, snapshots; a record's wait in ms at p50, p90, p99; batches a second");
+    System.out.println("medians: % of a core for spool, log, snapshots; a record's wait in ms at p50, p90, p99; batches a second; % of a core that the four lost");
     results.forEach((way, all) -> {
       System.out.printf("%-46s", way);
-      for (int i = 0; i < 7; i++) {
+      for (int i = 0; i < 8; i++) {
         int column = i;
         System.out.printf("%7.1f", all.stream().mapToDouble(r -> r[column]).sorted().toArray()[all.size() / 2]);
       }
@@ -74,6 +74,8 @@ public class Flushes {
     }
     long begin = System.nanoTime() + 400_000_000, gap = option(way, "gap", 1000) * 1000L;
     List<Long> waits = Collections.synchronizedList(new ArrayList<>());
+    long step = option(way, "step", 500) * 1000L;
+    long[] lost = new long[SHARDS];
     int[] batches = new int[SHARDS];
     int[] cores = Arrays.stream(System.getenv("CORES").split("-")).mapToInt(Integer::parseInt).toArray();
     List<Thread> shards = new ArrayList<>();
@@ -110,8 +112,11 @@ public class Flushes {
             busy[1]++;
             snapshot.write(Collections.nCopies(count, chunk), () -> busy[1]--);
           }
-          long end = now + ThreadLocalRandom.current().nextLong(STEP / 2, STEP * 3 / 2);
-          while (System.nanoTime() < end) Thread.onSpinWait();
+          long end = now + ThreadLocalRandom.current().nextLong(step / 2, step * 3 / 2);
+          for (long last = System.nanoTime(), at; last < end; last = at) {
+            at = System.nanoTime();
+            if (at - last > 3000 && last > begin) lost[shard] += at - last;
+          }
         }
       }));
     }
@@ -125,7 +130,7 @@ public class Flushes {
     Collections.sort(waits);
     int n = waits.size();
     return new double[] {after[0] - before[0], after[1] - before[1], after[2] - before[2],
-        waits.get(n / 2) / 1e6, waits.get(n * 9 / 10) / 1e6, waits.get(n * 99 / 100) / 1e6, Arrays.stream(batches).sum() * 1e9 / RUN};
+        waits.get(n / 2) / 1e6, waits.get(n * 9 / 10) / 1e6, waits.get(n * 99 / 100) / 1e6, Arrays.stream(batches).sum() * 1e9 / RUN, Arrays.stream(lost).sum() * 100.0 / RUN};
   }
 
   static Folder folder(Path path, String way) throws Exception {

@@ -9,12 +9,13 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 
 /**
  * Large blocks from the C library. The JDK's own allocator would touch all of each, count it
  * against {@code MaxDirectMemorySize}, and leave it on small pages.
  */
-final class Chunks {
+public final class Chunks {
   private static final long PAGE_BYTES = 4 << 10;
   static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_DONTNEED = 4;
@@ -29,7 +30,15 @@ final class Chunks {
 
   /** The address of a block, of a power of two in size, that is freed with the arena. */
   static long allocate(long bytes, Arena lifetime) {
-    boolean huge = bytes > HUGE_PAGE_BYTES;
+    return allocate(bytes, bytes > HUGE_PAGE_BYTES, lifetime).address();
+  }
+
+  /** One huge page, if the kernel has one. It is freed once it is unreachable. */
+  public static ByteBuffer hugePage() {
+    return allocate(HUGE_PAGE_BYTES, true, Arena.ofAuto()).asByteBuffer();
+  }
+
+  private static MemorySegment allocate(long bytes, boolean huge, Arena lifetime) {
     MemorySegment chunk;
     try {
       chunk = (MemorySegment) ALIGNED_ALLOC.invokeExact(huge ? HUGE_PAGE_BYTES : PAGE_BYTES, bytes);
@@ -43,7 +52,7 @@ final class Chunks {
     if (chunk.address() == 0) {
       throw new OutOfMemoryError("the system has no memory left for subscribers");
     }
-    return chunk.reinterpret(lifetime, Chunks::free).address();
+    return chunk.reinterpret(bytes, lifetime, Chunks::free);
   }
 
   /** The system takes this part of a block back, until it is next touched. */

@@ -1,11 +1,13 @@
 package io.kestrel.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.kestrel.codec.Level;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -35,6 +37,30 @@ class UncachedTest {
           assertThat(found.length).isBetween(end, end + 4095);
           assertThat(found).isEqualTo(Arrays.copyOf(Arrays.copyOf(all, end), found.length));
         }
+      }
+    }
+  }
+
+  @Test
+  void filesNeverShareABufferEvenAfterOneIsClosedTwice() throws IOException {
+    try (Rig rig = new Rig(directory)) {
+      rig.folder.setSurging(true);
+      Folder.Output closed = rig.folder.createSnapshot("closed", () -> {});
+      closed.append(Rig.bytes(99, 9000), 9000);
+      closed.close();
+      closed.close();
+      // More than the process can have to spare.
+      List<Folder.Output> files = new ArrayList<>();
+      for (int i = 0; i < 32; i++) {
+        files.add(rig.folder.createSnapshot("file" + i, () -> {}));
+        files.get(i).append(Rig.bytes(i, 5000), 5000);
+      }
+      assertThatIOException().isThrownBy(() -> closed.append(new byte[100], 100));
+      for (int i = 0; i < files.size(); i++) {
+        files.get(i).sync();
+        files.get(i).close();
+        byte[] found = Files.readAllBytes(directory.resolve("file" + i));
+        assertThat(found).isEqualTo(Arrays.copyOf(Rig.bytes(i, 5000), Math.max(5000, found.length)));
       }
     }
   }

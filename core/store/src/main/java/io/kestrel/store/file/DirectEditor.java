@@ -1,10 +1,7 @@
 package io.kestrel.store.file;
 
-import static io.kestrel.store.file.DirectIo.PAGE_BYTES;
-
 import io.kestrel.store.Folder;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
@@ -16,7 +13,7 @@ final class DirectEditor implements Folder.Editor {
   private final Room room;
 
   /** Given an array, JDK 25 copies it to an aligned buffer of its own, and leaks that. */
-  private final ByteBuffer pages = Arena.ofAuto().allocate(WRITE_BYTES, PAGE_BYTES).asByteBuffer();
+  private final ByteBuffer pages = DirectIo.borrowBuffer();
 
   DirectEditor(FileChannel channel, Room room) {
     this.channel = channel;
@@ -25,6 +22,7 @@ final class DirectEditor implements Folder.Editor {
 
   @Override
   public void write(long position, byte[] bytes, int offset, int length) throws IOException {
+    DirectIo.requireOpen(channel);
     for (int done = 0; done < length; done += WRITE_BYTES) {
       pages.clear().put(bytes, offset + done, Math.min(length - done, WRITE_BYTES)).flip();
       DiskOutput.write(channel, room, pages, position + done);
@@ -38,6 +36,6 @@ final class DirectEditor implements Folder.Editor {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    DirectIo.close(channel, pages);
   }
 }

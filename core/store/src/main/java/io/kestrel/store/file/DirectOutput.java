@@ -4,7 +4,6 @@ import static io.kestrel.store.file.DirectIo.PAGE_BYTES;
 
 import io.kestrel.store.Folder;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
@@ -14,7 +13,7 @@ final class DirectOutput implements Folder.Output {
 
   private final FileChannel channel;
   private final Room room;
-  private final Arena memory = Arena.ofConfined();
+  private final ByteBuffer memory = DirectIo.borrowBuffer();
   private final ByteBuffer unwritten;
 
   /** Where in the file the buffer begins. */
@@ -23,11 +22,12 @@ final class DirectOutput implements Folder.Output {
   DirectOutput(FileChannel channel, int writeBytes, Room room) {
     this.channel = channel;
     this.room = room;
-    unwritten = memory.allocate(writeBytes, PAGE_BYTES).asByteBuffer();
+    unwritten = memory.slice(0, writeBytes);
   }
 
   @Override
   public void append(byte[] bytes, int length) throws IOException {
+    DirectIo.requireOpen(channel);
     for (int done = 0; done < length; ) {
       int part = Math.min(length - done, unwritten.remaining());
       unwritten.put(bytes, done, part);
@@ -40,6 +40,7 @@ final class DirectOutput implements Folder.Output {
 
   @Override
   public void sync() throws IOException {
+    DirectIo.requireOpen(channel);
     write();
     channel.force(false);
   }
@@ -56,8 +57,7 @@ final class DirectOutput implements Folder.Output {
 
   @Override
   public void close() throws IOException {
-    memory.close();
-    channel.close();
+    DirectIo.close(channel, memory);
   }
 
   /** A page that is only begun stays in the buffer, and is written again with what follows. */
