@@ -6,6 +6,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
+import io.kestrel.codec.LittleEndian;
 import java.util.ArrayDeque;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 
@@ -150,23 +151,28 @@ public final class LocalLink implements Link {
       Batch received = in.unread.remove();
       fetch(received);
       var view = new Decoder();
-      for (var frames = new Decoder(received.bytes, 0, received.size); frames.remaining() > 0; ) {
-        deliverSome(frames, view);
+      for (int at = 0; at < received.size; ) {
+        at = deliverSome(received, at, view);
       }
       in.read.add(received);
     }
   }
 
-  private void deliverSome(Decoder frames, Decoder view) {
-    int start = frames.position();
-    for (int left = EXPECTED_AT_ONCE; left > 0 && frames.remaining() > 0; left--) {
-      frames.skip(frames.getInt());
+  /** Returns where the next message begins. The lengths are this process's own. */
+  private int deliverSome(Batch received, int start, Decoder view) {
+    byte[] bytes = received.bytes;
+    Core core = near.core;
+    int end = start;
+    for (int left = EXPECTED_AT_ONCE; left > 0 && end < received.size; left--) {
+      end += Integer.BYTES + LittleEndian.getInt(bytes, end);
     }
-    int end = frames.position();
-    near.core.expect(view.wrap(frames.array(), start, end - start));
-    for (frames.rewind(start); frames.position() < end; ) {
-      near.core.onMessage(this, frames.getSized(view));
+    core.expect(view.wrap(bytes, start, end - start));
+    for (int at = start; at < end; ) {
+      int length = LittleEndian.getInt(bytes, at);
+      core.onMessage(this, view.wrap(bytes, at + Integer.BYTES, length));
+      at += Integer.BYTES + length;
     }
+    return end;
   }
 
   /** The bytes are in another core's cache. The loads of this short loop overlap. */
