@@ -60,7 +60,8 @@ class UncachedTest {
         files.get(i).sync();
         files.get(i).close();
         byte[] found = Files.readAllBytes(directory.resolve("file" + i));
-        assertThat(found).isEqualTo(Arrays.copyOf(Rig.bytes(i, 5000), Math.max(5000, found.length)));
+        assertThat(found)
+            .isEqualTo(Arrays.copyOf(Rig.bytes(i, 5000), Math.max(5000, found.length)));
       }
     }
   }

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * short is kept here, until the next read.
  *
  * <pre>
- *  | the message that was cut short | room for a read | ...
+ *  ... | the message that was cut short | room for a read |
  * </pre>
  */
 final class StreamFramer {
@@ -19,9 +19,12 @@ final class StreamFramer {
 
   private static final int LENGTH_END = 4;
 
+  /** Where every read begins. */
+  private static final int ROOM = Message.MAX_BYTES;
+
   /** One thread's. */
   static final class Shared {
-    private final byte[] bytes = new byte[Message.MAX_BYTES + READ_BYTES];
+    private final byte[] bytes = new byte[ROOM + READ_BYTES];
     private final ByteBuffer buffer = ByteBuffer.wrap(bytes);
     private final Message view = new Message();
   }
@@ -38,7 +41,7 @@ final class StreamFramer {
 
   /** Where the stream's next bytes go. It is valid until the thread asks any framer again. */
   ByteBuffer room(int bytes) {
-    return shared.buffer.limit(partialBytes + Math.min(bytes, READ_BYTES)).position(partialBytes);
+    return shared.buffer.limit(ROOM + Math.min(bytes, READ_BYTES)).position(ROOM);
   }
 
   /**
@@ -50,8 +53,8 @@ final class StreamFramer {
     byte[] bytes = shared.bytes;
     Message view = shared.view;
     int end = shared.buffer.position();
-    System.arraycopy(partial, 0, bytes, 0, partialBytes);
-    int start = 0;
+    int start = ROOM - partialBytes;
+    System.arraycopy(partial, 0, bytes, start, partialBytes);
     while (end - start >= LENGTH_END && lengthAt(bytes, start) <= end - start) {
       receiver.accept(view.wrap(bytes, start, end));
       start = view.offset() + view.length();

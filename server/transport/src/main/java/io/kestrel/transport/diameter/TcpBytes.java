@@ -13,8 +13,9 @@ import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 
 /**
- * Moves a socket's bytes straight between the kernel and the heap, where Netty and the JDK would
- * copy them twice. The collector waits for such a call, so none may block or be long.
+ * Moves a socket's bytes in one direction, straight between the kernel and the heap, where Netty
+ * and the JDK would copy them twice. The collector waits for such a call, so none may block or be
+ * long.
  */
 final class TcpBytes {
   private static final int MOST_BYTES = 256 << 10;
@@ -31,6 +32,11 @@ final class TcpBytes {
   private final int[] errno = new int[1];
 
   private final MemorySegment state = MemorySegment.ofArray(errno);
+
+  // Most calls begin where the last one did, and so need no new segment.
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private int position;
+  private MemorySegment memory = MemorySegment.NULL;
 
   TcpBytes(int descriptor) {
     this.descriptor = descriptor;
@@ -65,8 +71,13 @@ final class TcpBytes {
     return bytes;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private int call(boolean sends, ByteBuffer bytes, long length) {
-    MemorySegment memory = MemorySegment.ofBuffer(bytes);
+    if (bytes != buffer || bytes.position() != position) {
+      buffer = bytes;
+      position = bytes.position();
+      memory = MemorySegment.ofBuffer(bytes.duplicate().limit(bytes.capacity()));
+    }
     try {
       return (int)
           (sends

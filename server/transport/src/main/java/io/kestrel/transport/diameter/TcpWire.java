@@ -57,12 +57,14 @@ final class TcpWire implements Wire {
 
   private final Socket socket;
   private final InetAddress remote;
-  private final TcpBytes bytes;
+  private final TcpBytes in;
+  private final TcpBytes out;
 
   private TcpWire(Socket socket, InetSocketAddress remote) {
     this.socket = socket;
     this.remote = remote.getAddress();
-    bytes = new TcpBytes(socket.intValue());
+    in = new TcpBytes(socket.intValue());
+    out = new TcpBytes(socket.intValue());
   }
 
   /** Begins to connect. */
@@ -106,12 +108,12 @@ final class TcpWire implements Wire {
 
   @Override
   public int read(ByteBuffer into) throws IOException {
-    return bytes.receive(into);
+    return in.receive(into);
   }
 
   @Override
   public void write(ByteBuffer from) throws IOException {
-    bytes.send(from);
+    out.send(from);
   }
 
   @Override
