@@ -30,7 +30,7 @@ final class Gathered {
   /** The array, with room for so many bytes behind {@link #size}. */
   byte[] claim(int mostBytes) {
     if (size + mostBytes > bytes.length) {
-      resize(2 * (size + mostBytes));
+      resize(2 * Integer.highestOneBit(size + mostBytes));
     }
     return bytes;
   }
