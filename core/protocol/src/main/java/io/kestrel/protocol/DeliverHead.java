@@ -2,6 +2,7 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.LittleEndian;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +31,13 @@ public final class DeliverHead {
       long deadlineNanos,
       long imsi,
       @Nullable Host behindRelay) {
-    return out.putByte(TAG)
-        .putShort(partition)
-        .putLong(copyId)
-        .putLong(connection)
-        .putLong(deadlineNanos)
-        .putLong(imsi)
-        .putOptional(behindRelay);
+    int at = out.putByte(TAG).putShort(partition).claim(4 * Long.BYTES);
+    byte[] bytes = out.array();
+    LittleEndian.putLong(bytes, at, copyId);
+    LittleEndian.putLong(bytes, at + Long.BYTES, connection);
+    LittleEndian.putLong(bytes, at + 2 * Long.BYTES, deadlineNanos);
+    LittleEndian.putLong(bytes, at + 3 * Long.BYTES, imsi);
+    return out.putOptional(behindRelay);
   }
 
   public DeliverHead read(Decoder in) {

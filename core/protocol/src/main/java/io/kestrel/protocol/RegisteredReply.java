@@ -2,6 +2,7 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.LittleEndian;
 import java.util.List;
 
 /**
@@ -14,6 +15,12 @@ import java.util.List;
  */
 public final class RegisteredReply {
   public static final int TAG = 4;
+
+  // From the MSISDN on.
+  private static final int BARRED = Long.BYTES;
+  private static final int FOR_SMS = BARRED + 1;
+  private static final int PROFILE_LENGTH = FOR_SMS + 1;
+  private static final int PROFILE = PROFILE_LENGTH + Integer.BYTES;
 
   /** In the byte of the missing features. No gateway is stored before level 9. */
   private static final int HAS_GATEWAYS = 1 << 6;
@@ -59,7 +66,13 @@ public final class RegisteredReply {
       List<StaticAddress> staticAddresses,
       int missingFeatures,
       List<PdnGateway> gateways) {
-    out.putLong(msisdn).putBoolean(barred).putBoolean(registeredForSms).putBytes(profile);
+    int at = out.claim(PROFILE + profile.length);
+    byte[] bytes = out.array();
+    LittleEndian.putLong(bytes, at, msisdn);
+    bytes[at + BARRED] = (byte) (barred ? 1 : 0);
+    bytes[at + FOR_SMS] = (byte) (registeredForSms ? 1 : 0);
+    LittleEndian.putInt(bytes, at + PROFILE_LENGTH, profile.length);
+    System.arraycopy(profile, 0, bytes, at + PROFILE, profile.length);
     if (staticAddresses.isEmpty()) {
       out.putInt(0);
     } else {

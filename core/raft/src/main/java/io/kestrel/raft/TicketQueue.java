@@ -40,8 +40,8 @@ final class TicketQueue {
     for (int at = place; at > 0; at--) {
       numbers[slotOf(at)] = get(at - 1);
     }
-    first++;
     size--;
+    first = size == 0 ? 0 : first + 1; // One that is nearly always empty keeps to one cache line.
     return number;
   }
 

@@ -64,7 +64,7 @@ public final class PartitionState {
     numbers = new NumberDirectory(tables.memory);
     epochs = new Epochs(tables.rules);
     notices = new OwedNotices(tables, listener);
-    notices.table.watchDebts(subscribers::onChanged);
+    notices.table.watchDebts(subscribers::onChanged, subscribers.index);
     eps =
         new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber, numbers, quarantine);
     ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps);

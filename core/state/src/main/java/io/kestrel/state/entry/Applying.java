@@ -13,7 +13,10 @@ public final class Applying {
 
   private long index;
   private int site;
-  private Level level = Level.OLDEST;
+  
+  /** The ordinal of the rules' level, which each ULR asks a dozen times. */
+  private int level = Level.OLDEST.ordinal();
+
   long arrivalIndex;
   boolean stale;
   long retransmissionIndex;
@@ -25,7 +28,7 @@ public final class Applying {
   public void begin(long entryIndex, int proposingSite, Level rules) {
     index = entryIndex;
     site = proposingSite;
-    level = rules;
+    level = rules.ordinal();
   }
 
   public long index() {
@@ -42,7 +45,7 @@ public final class Applying {
    * which it was first applied.
    */
   public boolean since(Level first) {
-    return level.atLeast(first);
+    return level >= first.ordinal();
   }
 
   /** Whether a timer that runs in this entry must pass the subscriber by, since it may throw. */

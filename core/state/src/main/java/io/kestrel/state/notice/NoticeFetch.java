@@ -47,6 +47,9 @@ final class NoticeFetch {
       if (row != NONE) {
         long imsi = row == LiveCopies.FRESH ? table.fresh.imsi(ids.getLong(i)) : table.imsi(row);
         table.expectBucket(imsi, lookahead);
+        if (row != LiveCopies.FRESH && (copies.flags(ids.getLong(i)) & LiveCopies.FINAL) != 0) {
+          table.expectEndOfDebt(row, lookahead);
+        }
       }
     }
     for (int i = 0; i < batch.claims.size(); i++) {

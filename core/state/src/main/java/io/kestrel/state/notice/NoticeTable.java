@@ -7,6 +7,7 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
@@ -98,6 +99,7 @@ public final class NoticeTable {
   private long imsiWithout = NOBODY;
 
   private LongConsumer backedUpDebts = _ -> {};
+  private @Nullable KeyIndex watchedIndex;
 
   NoticeTable(Memory memory, LiveCopies copies) {
     this.memory = memory;
@@ -118,8 +120,11 @@ public final class NoticeTable {
   /**
    * The listener gets the IMSI of each notice that begins or ends to be owed. A cancel counts only
    * if it is overdue or insistent.
+   *
+   * @param index where the listener looks that IMSI up
    */
-  public void watchDebts(LongConsumer listener) {
+  public void watchDebts(LongConsumer listener, KeyIndex index) {
+    watchedIndex = index;
     backedUpDebts = listener;
   }
 
@@ -268,6 +273,13 @@ public final class NoticeTable {
   public void expectRow(int row, Lookahead lookahead) {
     if (row < rows.size()) {
       lookahead.add(rows, row);
+    }
+  }
+
+  /** Adds the subscriber whose row the watcher will look for. */
+  void expectEndOfDebt(int row, Lookahead lookahead) {
+    if (watchedIndex != null && isBackedUp(row)) {
+      lookahead.add(watchedIndex, imsi(row), Long.BYTES, null);
     }
   }
 
@@ -464,9 +476,13 @@ public final class NoticeTable {
   }
 
   private void onDebtChanged(int row) {
-    if ((kind(row) != Owed.Kind.CANCEL || isOverdue(row) || isInsistent(row)) && isOwed(row)) {
+    if (isBackedUp(row)) {
       backedUpDebts.accept(imsi(row));
     }
+  }
+
+  private boolean isBackedUp(int row) {
+    return (kind(row) != Owed.Kind.CANCEL || isOverdue(row) || isInsistent(row)) && isOwed(row);
   }
 
   void clearDebt(int row) {
