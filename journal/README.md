@@ -96,6 +96,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The ULR's step, and cancels without rows](flat-state.md)
 - [Tickets, and the log's messages in place](flat-raft.md)
 - [The cache misses of the flat path](flat-misses.md)
+- [The instructions of a ULR](instructions-of-a-ulr.md)
 - [The whole path of a request](one-path.md)
 - [Threads, and pacing their turns](threading-and-pacing.md)
 - [Tuning for the storm](tuning.md)

@@ -13,7 +13,7 @@ public final class Applying {
 
   private long index;
   private int site;
-  
+
   /** The ordinal of the rules' level, which each ULR asks a dozen times. */
   private int level = Level.OLDEST.ordinal();
 

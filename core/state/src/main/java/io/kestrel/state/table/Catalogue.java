@@ -85,7 +85,9 @@ public final class Catalogue<T extends Encodable> {
   }
 
   public boolean isHeld(int id) {
-    return heldValues == size ? id != NONE : holders[id] > 0; // Usually all are, and no array is read.
+    return heldValues == size
+        ? id != NONE
+        : holders[id] > 0; // Usually all are, and no array is read.
   }
 
   /** The id of the value with this fingerprint, or {@link #NONE} if another has taken it. */
