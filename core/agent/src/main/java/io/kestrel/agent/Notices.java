@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.peers.Waiter;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.messages.RequestEncoder;
@@ -27,7 +28,6 @@ import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ShSubscription;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +145,7 @@ final class Notices {
    */
   // Only a record that has been opened is read.
   @SuppressWarnings("NullAway.Init")
-  private final class Copy implements Consumer<@Nullable Message>, DiameterApp.Outbox {
+  private final class Copy implements Waiter, DiameterApp.Outbox {
     private Link shard;
     private Notice notice;
     private int partition;
@@ -239,6 +239,11 @@ final class Notices {
           end(CopyOutcome.REFUSED);
         }
       }
+    }
+
+    @Override
+    public long fetch() {
+      return copyId + (worst == CopyOutcome.ACCEPTED ? 0 : 1);
     }
 
     private boolean isBehindRelay() {

@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.peers.Waiter;
 import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.PeerLink;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 // Only a record that has been prepared, and then sent, is read.
 @SuppressWarnings("NullAway.Init")
-final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
+final class Relayed implements Waiter, RelayListener.Exit {
   /** Which rules say by what connections it may leave. */
   enum Purpose {
     TO_HSS,

@@ -158,7 +158,7 @@ public final class Reset {
     // With no prefixes, it covers all subscribers whose ULA came from that HSS.
     order.imsiPrefixes.forEach(prefix -> request.putText(Avp.USER_ID, prefix));
     link.connection().send(request.end());
-    link.await(new Message().wrap(request.array(), 0), Digits.NONE, answered);
+    link.await(new Message().wrap(request.array(), 0), Digits.NONE, answered::accept);
   }
 
   private static Optional<Result> resultOf(Target target, @Nullable Message answer) {

@@ -1,60 +1,62 @@
 package io.kestrel.agent.peers;
 
-import io.kestrel.codec.Spares;
+import io.kestrel.codec.Invariant;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Our open requests on one connection. Each ends exactly once: with its answer, or with null. */
+/**
+ * Our open requests on one connection. Each ends exactly once: with its answer, or with null.
+ *
+ * <p>They lie in rows, in the order of their Hop-by-Hop ids, which is that of their age and nearly
+ * that of their answers. A row's number holds until a request is added.
+ */
 final class AwaitedAnswers {
-  private static final int MAX_OPEN = 1 << 15;
+  static final int NONE = -1;
   static final long SLOW_NANOS = 500_000_000;
+
+  private static final int MAX_OPEN = 1 << 15;
   private static final long PATIENCE_NANOS = 10_000_000_000L;
+  private static final int LEAST_ROWS = 16;
 
-  /** An open request, in a ring by age. */
-  static final class Awaited {
-    long subscriber;
-    long sentNanos;
+  /** More than these are given up when all have ended. */
+  private static final int KEPT_ROWS = 4096;
 
-    /** It ends early if its peer has said nothing at all for this long. */
-    long failOverNanos;
+  private static final int FETCHED_AT_ONCE = 8;
+  private static final Command[] COMMANDS = Command.values();
 
-    /** But not once it has waited this long, since nobody else could take it then. */
-    long failOverWithinNanos;
+  /** The command's ordinal, and below it the Hop-by-Hop id. */
+  private static final int KEY = 0;
 
-    private int hopByHopId;
-    private Command command = Command.DEVICE_WATCHDOG;
-    private @Nullable Consumer<@Nullable Message> done;
-    private Awaited older = this;
-    private Awaited newer = this;
-    private @Nullable Awaited nextInSlot;
-  }
+  private static final int SUBSCRIBER = 1;
+  private static final int SENT = 2;
 
-  /** The records that a thread's connections are not using. */
-  static final class Spare {
-    private final Spares<Awaited> records = new Spares<>(Awaited::new);
-  }
+  /** It ends early if its peer has said nothing at all for this long. */
+  private static final int FAIL_OVER = 3;
 
-  private final Spare spare;
+  /** But not once it has waited this long, since nobody else could take it then. */
+  private static final int FAIL_OVER_WITHIN = 4;
 
-  /** By the low bits of the Hop-by-Hop id. Ids rise by one, so neighbours share cache lines. */
-  private @Nullable Awaited[] slots = new Awaited[16];
+  private static final int CELLS = 5;
 
+  private long[] cells = new long[LEAST_ROWS * CELLS];
+
+  /** Null in the row of one that has ended. */
+  private @Nullable Waiter[] waiters = new Waiter[LEAST_ROWS];
+
+  private int oldest;
+  private int end;
   private int open;
-
-  /** Stands between the newest and the oldest. */
-  private final Awaited head = new Awaited();
-
+  private int expected;
+  private int fetchedEnd;
   private boolean lastUnanswered;
 
-  AwaitedAnswers(Spare spare) {
-    this.spare = spare;
-  }
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private long fetched;
 
   boolean isEmpty() {
     return open == 0;
@@ -64,56 +66,61 @@ final class AwaitedAnswers {
     return open >= MAX_OPEN;
   }
 
-  Awaited add(Message request, long subscriber, long nowNanos, Consumer<@Nullable Message> done) {
-    Awaited awaited = spare.records.take();
-    awaited.failOverNanos = 0;
-    awaited.failOverWithinNanos = 0;
-    awaited.hopByHopId = request.hopByHopId();
-    awaited.command = request.command();
-    awaited.subscriber = subscriber;
-    awaited.sentNanos = nowNanos;
-    awaited.done = done;
-    awaited.newer = head;
-    awaited.older = head.older;
-    head.older.newer = awaited;
-    head.older = awaited;
-    if (++open <= slots.length) {
-      index(awaited);
-    } else {
-      slots = new Awaited[2 * slots.length];
-      for (Awaited each = head.newer; !each.equals(head); each = each.newer) {
-        index(each);
-      }
+  void add(
+      Message request,
+      long subscriber,
+      long nowNanos,
+      long failOverNanos,
+      long failOverWithinNanos,
+      Waiter waiter) {
+    int id = request.hopByHopId();
+    Invariant.check(open == 0 || id - idAt(end - 1) > 0, "a connection's ids rise");
+    if (end == waiters.length) {
+      moveUp(2 * open > waiters.length ? 2 * waiters.length : waiters.length);
     }
-    return awaited;
+    int at = end * CELLS;
+    cells[at + KEY] = keyOf(request);
+    cells[at + SUBSCRIBER] = subscriber;
+    cells[at + SENT] = nowNanos;
+    cells[at + FAIL_OVER] = failOverNanos;
+    cells[at + FAIL_OVER_WITHIN] = failOverWithinNanos;
+    waiters[end++] = waiter;
+    open++;
   }
 
-  /** The request that this answers, if there is one. Others are dropped (RFC 6733 section 3). */
-  @Nullable Awaited find(Message answer) {
-    Awaited awaited = slots[answer.hopByHopId() & slots.length - 1];
-    while (awaited != null && awaited.hopByHopId != answer.hopByHopId()) {
-      awaited = awaited.nextInSlot;
+  /** The row of the request that this answers, or NONE. Others are dropped (RFC 6733 3). */
+  int find(Message answer) {
+    int row = rowOf(answer.hopByHopId());
+    if (row == NONE || cells[row * CELLS + KEY] != keyOf(answer)) {
+      return NONE;
     }
-    return awaited == null || awaited.command != answer.command() ? null : awaited;
+    expected = row + 1;
+    if (row >= fetchedEnd) {
+      fetch(row);
+    }
+    return row;
   }
 
-  void end(Awaited awaited, @Nullable Message answer) {
-    Consumer<@Nullable Message> done = Objects.requireNonNull(awaited.done);
-    unindex(awaited);
-    open--;
-    awaited.older.newer = awaited.newer;
-    awaited.newer.older = awaited.older;
-    // A dead record in the old generation would keep its neighbours alive, and they theirs.
-    awaited.older = awaited;
-    awaited.newer = awaited;
-    awaited.nextInSlot = null;
-    awaited.done = null;
+  long subscriber(int row) {
+    return cells[row * CELLS + SUBSCRIBER];
+  }
+
+  long sentNanos(int row) {
+    return cells[row * CELLS + SENT];
+  }
+
+  void end(int row, @Nullable Message answer) {
+    Waiter waiter = Objects.requireNonNull(waiters[row]);
+    waiters[row] = null;
+    if (--open == 0) {
+      oldest = end;
+      moveUp(waiters.length > KEPT_ROWS ? LEAST_ROWS : waiters.length);
+    }
+    while (oldest < end && waiters[oldest] == null) {
+      oldest++;
+    }
     lastUnanswered = answer == null;
-    done.accept(answer);
-    // Only an answered one: those that end together lie in a list while the first is told.
-    if (answer != null) {
-      spare.records.giveBack(awaited);
-    }
+    waiter.accept(answer);
   }
 
   /** Whether one has waited 2 s, or the last to end got no answer. */
@@ -128,53 +135,102 @@ final class AwaitedAnswers {
   /** {@code silent} gets the command and the wait of each request that is given up. */
   void expire(long nowNanos, ObjLongConsumer<Command> silent) {
     while (longestWaitNanos(nowNanos) > PATIENCE_NANOS) {
-      silent.accept(head.newer.command, longestWaitNanos(nowNanos));
-      end(head.newer, null);
+      giveUp(oldest, nowNanos, silent);
     }
   }
 
   /** Ends the requests that have waited long enough for a silent peer (RFC 6733 5.5.4). */
   void failOver(long silenceNanos, long nowNanos, ObjLongConsumer<Command> silent) {
-    List<Awaited> due = new ArrayList<>();
-    for (Awaited each = head.newer; !each.equals(head); each = each.newer) {
-      long waitNanos = nowNanos - each.sentNanos;
-      if (Math.min(silenceNanos, waitNanos) > each.failOverNanos
-          && waitNanos < each.failOverWithinNanos) {
-        due.add(each);
+    var due = new IntArrayList();
+    for (int row = oldest; row < end; row++) {
+      long waitNanos = nowNanos - sentNanos(row);
+      if (waiters[row] != null
+          && Math.min(silenceNanos, waitNanos) > cells[row * CELLS + FAIL_OVER]
+          && waitNanos < cells[row * CELLS + FAIL_OVER_WITHIN]) {
+        due.addInt(idAt(row));
       }
     }
-    for (Awaited each : due) {
-      silent.accept(each.command, nowNanos - each.sentNanos);
-      end(each, null);
+    for (int i = 0; i < due.size(); i++) {
+      giveUp(rowOf(due.getInt(i)), nowNanos, silent);
     }
   }
 
   void abandon() {
     while (open > 0) {
-      end(head.newer, null);
+      end(oldest, null);
     }
   }
 
-  private void index(Awaited awaited) {
-    int slot = awaited.hopByHopId & slots.length - 1;
-    awaited.nextInSlot = slots[slot];
-    slots[slot] = awaited;
+  private void giveUp(int row, long nowNanos, ObjLongConsumer<Command> silent) {
+    Command command = COMMANDS[(int) (cells[row * CELLS + KEY] >>> Integer.SIZE)];
+    silent.accept(command, nowNanos - sentNanos(row));
+    end(row, null);
   }
 
-  private void unindex(Awaited awaited) {
-    int slot = awaited.hopByHopId & slots.length - 1;
-    if (awaited.equals(slots[slot])) {
-      slots[slot] = awaited.nextInSlot;
-      return;
+  private int rowOf(int id) {
+    int row = expected;
+    if (row < oldest || row >= end || idAt(row) != id) {
+      row = search(id);
     }
-    Awaited before = Objects.requireNonNull(slots[slot]);
-    while (!awaited.equals(before.nextInSlot)) {
-      before = Objects.requireNonNull(before.nextInSlot);
+    return row < end && idAt(row) == id && waiters[row] != null ? row : NONE;
+  }
+
+  /** The first row whose id is not before this one. */
+  private int search(int id) {
+    int low = oldest;
+    for (int high = end; low < high; ) {
+      int middle = low + high >>> 1;
+      if (idAt(middle) - id < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    before.nextInSlot = awaited.nextInSlot;
+    return low;
+  }
+
+  /** Those who wait have left the processor's cache. The misses of this loop overlap. */
+  private void fetch(int from) {
+    fetchedEnd = Math.min(end, from + FETCHED_AT_ONCE);
+    long sum = 0;
+    for (int row = from; row < fetchedEnd; row++) {
+      Waiter waiter = waiters[row];
+      sum += waiter == null ? 0 : waiter.fetch();
+    }
+    fetched = sum;
+  }
+
+  /** Moves the open ones to the first of so many rows. */
+  private void moveUp(int rows) {
+    long[] toCells = rows == waiters.length ? cells : new long[rows * CELLS];
+    @Nullable Waiter[] toWaiters = rows == waiters.length ? waiters : new Waiter[rows];
+    int kept = 0;
+    for (int row = oldest; row < end; row++) {
+      Waiter waiter = waiters[row];
+      if (waiter != null) {
+        waiters[row] = null;
+        System.arraycopy(cells, row * CELLS, toCells, kept * CELLS, CELLS);
+        toWaiters[kept++] = waiter;
+      }
+    }
+    cells = toCells;
+    waiters = toWaiters;
+    oldest = 0;
+    end = kept;
+    expected = 0;
+    fetchedEnd = 0;
+  }
+
+  private int idAt(int row) {
+    return (int) cells[row * CELLS + KEY];
+  }
+
+  private static long keyOf(Message message) {
+    return (long) message.command().ordinal() << Integer.SIZE
+        | Integer.toUnsignedLong(message.hopByHopId());
   }
 
   private long longestWaitNanos(long nowNanos) {
-    return open == 0 ? 0 : nowNanos - head.newer.sentNanos;
+    return open == 0 ? 0 : nowNanos - sentNanos(oldest);
   }
 }

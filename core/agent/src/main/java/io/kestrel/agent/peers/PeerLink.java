@@ -60,7 +60,7 @@ public final class PeerLink implements Peer.Handler {
   private final RelayRecord relayRecord;
   private final Sequence sequence = new Sequence();
   private final RequestInHand inHand;
-  private final AwaitedAnswers awaited;
+  private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Origins origins;
   private @Nullable Opened opened;
 
@@ -119,7 +119,7 @@ public final class PeerLink implements Peer.Handler {
     this.dialled = dialled;
     expectedHost = dialled == null ? "" : dialled.host();
     inHand = peers.inHand();
-    awaited = new AwaitedAnswers(peers.spareAwaited);
+    
     origins = new Origins(peers, this);
     relayRecord = new RelayRecord(peers.client(), id);
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
@@ -368,8 +368,8 @@ public final class PeerLink implements Peer.Handler {
   }
 
   private void onTooLate(Message request) {
-    AwaitedAnswers.Awaited unsent = awaited.find(request);
-    if (unsent != null) {
+    int unsent = awaited.find(request);
+    if (unsent != AwaitedAnswers.NONE) {
       awaited.end(unsent, null);
     }
   }
@@ -417,18 +417,16 @@ public final class PeerLink implements Peer.Handler {
   }
 
   /** Notes a request that is being sent. {@code done} gets its answer, or null if none comes. */
-  public void await(Message request, long subscriber, Consumer<@Nullable Message> done) {
+  public void await(Message request, long subscriber, Waiter done) {
     peers.traces().offer(subscriber, host(), false, request.bytes(), request.offset());
-    awaited.add(request, subscriber, peers.nowNanos(), done);
+    awaited.add(request, subscriber, peers.nowNanos(), 0, 0, done);
   }
 
   /** The same for a relayed one. Such a silence also ends it, if within {@code withinNanos}. */
   public void carry(
-      Message request, long failOverNanos, long withinNanos, Consumer<@Nullable Message> done) {
+      Message request, long failOverNanos, long withinNanos, Waiter done) {
     carriage.begin(request.length(), peers.nowNanos(), peer.echoNanos());
-    AwaitedAnswers.Awaited carried = awaited.add(request, Digits.NONE, peers.nowNanos(), done);
-    carried.failOverNanos = failOverNanos;
-    carried.failOverWithinNanos = withinNanos;
+    awaited.add(request, Digits.NONE, peers.nowNanos(), failOverNanos, withinNanos, done);
   }
 
   public LargeAnswers largeAnswers() {
@@ -525,12 +523,13 @@ public final class PeerLink implements Peer.Handler {
       peers.onRequest(this, message, arrivedNanos);
       return;
     }
-    AwaitedAnswers.Awaited request = awaited.find(message);
-    if (request != null) {
-      peer.onAnswered(request.sentNanos);
+    int request = awaited.find(message);
+    if (request != AwaitedAnswers.NONE) {
+      long sentNanos = awaited.sentNanos(request);
+      peer.onAnswered(sentNanos);
       metrics()
-          .record(message.command(), Result.orNone(message), peers.nowNanos() - request.sentNanos);
-      peers.traces().offer(request.subscriber, host(), true, message.bytes(), message.offset());
+          .record(message.command(), Result.orNone(message), peers.nowNanos() - sentNanos);
+      peers.traces().offer(awaited.subscriber(request), host(), true, message.bytes(), message.offset());
       try {
         awaited.end(request, message);
       } catch (DiameterException malformed) {
