@@ -63,9 +63,9 @@ final class FlatRequests {
       }
       Precedent latest = like;
       like = precedents.find(link, gist, client.level());
-      if (like != null && like.equals(latest)) {
-        like.onOtherShape(gist, request);
-      }
+      if (like != null) {
+ like.onFoundByGist(like.equals(latest), gist, request);
+}
     }
     if (like != null && doorway.setsAside(like, request, arrival)) {
       return true;

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * authorised. It holds for each request with the same {@link Gist} on that connection.
  */
 final class Precedent implements Serving.Served {
+  private static final int ROW_FOR_A_SHAPE = 3;
   private static final int SHAPES_MISSED = 256;
 
   final PeerLink link;
@@ -55,9 +56,10 @@ final class Precedent implements Serving.Served {
   /** The one for the same gist where the phone is abroad and not at home, or the reverse. */
   @Nullable Precedent other;
 
-  /** That of a request which followed another with this gist, once one has. */
+  /** That of one of its requests, once several have come in a row. */
   @Nullable Shape shape;
 
+  private int inARow;
   private int otherShapes;
 
   /** For the request whose fields the link holds. */
@@ -93,10 +95,12 @@ final class Precedent implements Serving.Served {
   }
 
   /**
-   * A request with its gist has followed another, and lacked its shape. That may be the rare one.
+   * Learns a shape from requests that come in a row, and now and then anew, since the first may
+   * have been a rare one. Behind a busy relay, to try a shape would only cost its cache misses.
    */
-  void onOtherShape(Gist read, Message request) {
-    if (otherShapes++ % SHAPES_MISSED == 0) {
+  void onFoundByGist(boolean wasLatest, Gist read, Message request) {
+    inARow = wasLatest ? Math.min(inARow + 1, ROW_FOR_A_SHAPE) : 0;
+    if (inARow == ROW_FOR_A_SHAPE && otherShapes++ % SHAPES_MISSED == 0) {
       shape = read.shapeOf(request);
     }
   }
