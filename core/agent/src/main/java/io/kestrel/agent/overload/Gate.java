@@ -55,11 +55,11 @@ public final class Gate {
 
   /**
    * A sender's calls start in a row, while all that they need is in the cache. Between these
-   * bounds, each sender has its turn within one window.
+   * bounds, each sender has its turn within half a window.
    */
   private static final int LEAST_IN_A_ROW = 4;
 
-  private static final int MOST_IN_A_ROW = 32;
+  private static final int MOST_IN_A_ROW = 16;
 
   /** So many backlogs, as behind relays, are not looked through in every short turn. */
   private static final int MANY_BACKLOGS = 64;
@@ -262,7 +262,7 @@ public final class Gate {
         overloaded ? (nowNanos - overloadStartNanos) / NANOS_FOR_EACH_OF_SHRINKING : 0;
     long waveNanos = Math.max(LASTING_WAVE_BACKLOG_NANOS, FIRST_WAVE_BACKLOG_NANOS - shrunkNanos);
     wavePlaces = lastResort ? room.callsIn(waveNanos) : 0;
-    longestRow = Math.clamp(room.window() / (backlogs.size() + 1), LEAST_IN_A_ROW, MOST_IN_A_ROW);
+    longestRow = Math.clamp(room.window() / (2 * backlogs.size() + 1), LEAST_IN_A_ROW, MOST_IN_A_ROW);
     if (backlogs.size() < MANY_BACKLOGS || nowNanos - lookedNanos >= LOOK_GAP_NANOS) {
       lookedNanos = nowNanos;
       reviewBacklogs(nowNanos);
