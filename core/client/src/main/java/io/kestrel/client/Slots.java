@@ -40,9 +40,12 @@ final class Slots {
   int claim(int bytes) {
     int cells = Math.ceilDiv(bytes, CELL_BYTES);
     long starts = startsOf(cells);
-    while (starts == 0) {
-      turnToNextShelf();
-      starts = startsOf(cells);
+    if (starts == 0) {
+      do {
+        turnToNextShelf();
+        starts = startsOf(cells);
+      } while (starts == 0);
+      fetchShelf(starts, cells);
     }
     int first = Long.numberOfTrailingZeros(starts);
     taken[shelf] |= (1L << cells) - 1 << first;
@@ -115,10 +118,19 @@ final class Slots {
     if (array(cell) == null) {
       pages[cell >> PAGE_BITS] = new byte[pages[0].length];
     }
-    byte[] page = array(cell);
+    }
+
+  /** Fetches the gaps in which such a slot fits. */
+  private void fetchShelf(long starts, int cells) {
+    long gaps = starts;
+    for (int i = 1; i < cells; i++) {
+      gaps |= gaps << 1;
+    }
+    byte[] page = array(shelf << SHELF_BITS);
+    int start = startOf(shelf << SHELF_BITS);
     int sum = 0;
-    for (long free = ~taken[shelf] & ONE_FOR_EACH_LINE; free != 0; free &= free - 1) {
-      sum += page[startOf(cell + Long.numberOfTrailingZeros(free))];
+    for (gaps &= ONE_FOR_EACH_LINE; gaps != 0; gaps &= gaps - 1) {
+      sum += page[start + Long.numberOfTrailingZeros(gaps) * CELL_BYTES];
     }
     fetched = sum;
   }
