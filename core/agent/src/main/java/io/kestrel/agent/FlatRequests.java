@@ -64,8 +64,8 @@ final class FlatRequests {
       Precedent latest = like;
       like = precedents.find(link, gist, client.level());
       if (like != null) {
- like.onFoundByGist(like.equals(latest), gist, request);
-}
+        like.onFoundByGist(like.equals(latest), gist, request);
+      }
     }
     if (like != null && doorway.setsAside(like, request, arrival)) {
       return true;

@@ -1,11 +1,11 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.peers.Waiter;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.peers.Waiter;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Encoder;

@@ -1,10 +1,10 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.peers.Waiter;
 import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.RelayListener;
+import io.kestrel.agent.peers.Waiter;
 import io.kestrel.agent.routing.Itinerary;
 import io.kestrel.agent.routing.RouteTable;
 import io.kestrel.diameter.Command;

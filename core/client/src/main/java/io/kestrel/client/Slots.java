@@ -118,7 +118,7 @@ final class Slots {
     if (array(cell) == null) {
       pages[cell >> PAGE_BITS] = new byte[pages[0].length];
     }
-    }
+  }
 
   /** Fetches the gaps in which such a slot fits. */
   private void fetchShelf(long starts, int cells) {

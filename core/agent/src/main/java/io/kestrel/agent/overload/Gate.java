@@ -262,7 +262,8 @@ public final class Gate {
         overloaded ? (nowNanos - overloadStartNanos) / NANOS_FOR_EACH_OF_SHRINKING : 0;
     long waveNanos = Math.max(LASTING_WAVE_BACKLOG_NANOS, FIRST_WAVE_BACKLOG_NANOS - shrunkNanos);
     wavePlaces = lastResort ? room.callsIn(waveNanos) : 0;
-    longestRow = Math.clamp(room.window() / (2 * backlogs.size() + 1), LEAST_IN_A_ROW, MOST_IN_A_ROW);
+    longestRow =
+        Math.clamp(room.window() / (2 * backlogs.size() + 1), LEAST_IN_A_ROW, MOST_IN_A_ROW);
     if (backlogs.size() < MANY_BACKLOGS || nowNanos - lookedNanos >= LOOK_GAP_NANOS) {
       lookedNanos = nowNanos;
       reviewBacklogs(nowNanos);

@@ -119,7 +119,7 @@ public final class PeerLink implements Peer.Handler {
     this.dialled = dialled;
     expectedHost = dialled == null ? "" : dialled.host();
     inHand = peers.inHand();
-    
+
     origins = new Origins(peers, this);
     relayRecord = new RelayRecord(peers.client(), id);
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
@@ -423,8 +423,7 @@ public final class PeerLink implements Peer.Handler {
   }
 
   /** The same for a relayed one. Such a silence also ends it, if within {@code withinNanos}. */
-  public void carry(
-      Message request, long failOverNanos, long withinNanos, Waiter done) {
+  public void carry(Message request, long failOverNanos, long withinNanos, Waiter done) {
     carriage.begin(request.length(), peers.nowNanos(), peer.echoNanos());
     awaited.add(request, Digits.NONE, peers.nowNanos(), failOverNanos, withinNanos, done);
   }
@@ -527,9 +526,10 @@ public final class PeerLink implements Peer.Handler {
     if (request != AwaitedAnswers.NONE) {
       long sentNanos = awaited.sentNanos(request);
       peer.onAnswered(sentNanos);
-      metrics()
-          .record(message.command(), Result.orNone(message), peers.nowNanos() - sentNanos);
-      peers.traces().offer(awaited.subscriber(request), host(), true, message.bytes(), message.offset());
+      metrics().record(message.command(), Result.orNone(message), peers.nowNanos() - sentNanos);
+      peers
+          .traces()
+          .offer(awaited.subscriber(request), host(), true, message.bytes(), message.offset());
       try {
         awaited.end(request, message);
       } catch (DiameterException malformed) {

@@ -59,7 +59,7 @@ public final class Peers {
   private final Requests requests;
   private AgentSettings settings;
   final LargeAnswers.Total largeAnswers = new LargeAnswers.Total();
-  
+
   private Evidence evidence = new Evidence();
   private List<String> doubted = List.of();
   private boolean isAtLevel6;

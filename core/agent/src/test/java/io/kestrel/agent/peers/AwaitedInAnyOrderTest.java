@@ -70,7 +70,9 @@ class AwaitedInAnyOrderTest {
 
   private void poll(long nowNanos) {
     List<Open> due = new ArrayList<>();
-    open.stream().filter(one -> one.failsOver && nowNanos - one.sentNanos > SECOND).forEach(due::add);
+    open.stream()
+        .filter(one -> one.failsOver && nowNanos - one.sentNanos > SECOND)
+        .forEach(due::add);
     open.stream().filter(one -> nowNanos - one.sentNanos > 10 * SECOND).forEach(due::add);
     List<Long> waits = new ArrayList<>();
     awaited.failOver(3 * SECOND, nowNanos, (_, waitNanos) -> waits.add(waitNanos));
