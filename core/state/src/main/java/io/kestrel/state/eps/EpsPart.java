@@ -246,6 +246,12 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
+  public void awaitReset(int row) {
+    unlocated.onCopied(row, false);
+    subscribers.touch(row);
+  }
+
+  @Override
   public int abroad(int row, String plmn) {
     return homeSweep.isHome(row, Digits.pack(plmn)) ? ServingNode.NO_PLMN : (int) Digits.pack(plmn);
   }

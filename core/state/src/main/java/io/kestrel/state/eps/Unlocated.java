@@ -132,7 +132,7 @@ final class Unlocated {
   }
 
   boolean awaitsReset(int row) {
-    return routed.get(row) || perhapsRouted.get(row);
+    return routed.get(row);
   }
 
   /** In a backup, one row stands for all that another HSS may have attached. */

@@ -95,7 +95,14 @@ public final class ImsPart implements Part<ImsRequest.ImsChange>, ImsAccess {
     repository = new Repository(this, tables.memory);
     subscriptions = new ShSubscriptions(notices, eps::isAt, tables.memory);
     restorationInfo = new Blobs(FIRST_RESTORATION_CHUNK, tables.memory);
-    table = new ImsTable(tables.memory);
+    table =
+        new ImsTable(
+            tables.memory,
+            row -> {
+              if (eps.isAt(Level.V10)) {
+                subscribers.touch(row);
+              }
+            });
     deletions = new Deletions(tables.memory);
     lateWrites = new LateWrites(this, tables.memory);
     this.subscribers = subscribers;

@@ -16,6 +16,7 @@ import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The IMS state of a partition's subscribers, by their rows. It takes no memory until used. */
@@ -66,7 +67,11 @@ final class ImsTable {
   /** None is ever removed, since an RTR must name identities that the catalogue has forgotten. */
   private final List<ImsService.Domains> domains = new ArrayList<>();
 
-  ImsTable(Memory memory) {
+  /** Hears of each row whose {@link #RENAMED} changes, since a backup holds that. */
+  private final IntConsumer onRenamed;
+
+  ImsTable(Memory memory, IntConsumer onRenamed) {
+    this.onRenamed = onRenamed;
     rows = new Rows(CARRIER.end(), memory);
   }
 
@@ -104,14 +109,21 @@ final class ImsTable {
 
   void noteRenamed(int row, boolean renamed) {
     if (changedIndex(row) != 0) {
-      rows.put(row, RENAMED, renamed ? 1 : 0);
+      setRenamed(row, renamed);
     }
   }
 
   /** The same where no S-CSCF is known, since another HSS may have registered the user. */
   void refuseRefreshes(int row) {
     rows.growTo(row + 1);
-    rows.put(row, RENAMED, 1);
+    setRenamed(row, true);
+  }
+
+  private void setRenamed(int row, boolean renamed) {
+    if (isRenamed(row) != renamed) {
+      rows.put(row, RENAMED, renamed ? 1 : 0);
+      onRenamed.accept(row);
+    }
   }
 
   boolean isReassigning(int row) {

@@ -51,7 +51,6 @@ public final class UnseenScscfs {
     int row = state.subscribers.findOrAdd(imsi);
     if (state.table.state(row) != ImsRegistration.State.REGISTERED) {
       state.table.refuseRefreshes(row);
-      state.subscribers.touch(row);
     }
     return Answer.DONE;
   }

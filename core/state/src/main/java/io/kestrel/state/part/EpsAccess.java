@@ -65,6 +65,9 @@ public interface EpsAccess {
   /** Whether another HSS may have had it, and no Reset has taken its range over. */
   boolean awaitsReset(int row);
 
+  /** Has that be so, as a backup says. */
+  void awaitReset(int row);
+
   /** That network as {@link ServingNode#visitedPlmn}, by the partition's list of home networks. */
   int abroad(int row, String plmn);
 

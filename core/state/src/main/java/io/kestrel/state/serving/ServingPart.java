@@ -129,6 +129,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   }
 
   public Answer renewCutOff(int row, Debt.Cause cause) {
+    amfs.registrar.eps.awaitReset(row);
     aaa.registrar.suspects.defer(row, cause == Debt.Cause.UNSEEN_OLD_SIM);
     amfs.registrar.suspects.defer(row, cause == Debt.Cause.UNSEEN_OLD_SIM);
     return Answer.DONE;
