@@ -117,6 +117,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Memory that comes back](graves.md)
 - [The log, the witness and the tables](storage.md)
 - [One sync for a node's batches](flat-store.md)
+- [What the sockets, the trunks and the disk cost](bytes-in-and-out.md)
 - [Our table against RocksDB](table-against-rocksdb.md)
 - [Scaling to 16 nodes a site](scaling.md)
 - [Four nodes a site, and 200 million subscribers](two-hundred-million.md)
