@@ -110,6 +110,7 @@ public final class Rollbacks {
     if (last == null || isSurelyLater(entry, ulr, last) || isLaterByTheClocks(ulr, last)) {
       state.lastMmes.put(
           ulr.imsi(), new Place(ulr.mme(), entry.site(), entry.index(), ulr.wallMillis()));
+      state.unlocated.onLastMmeChanged(ulr.imsi());
     }
     return Answer.DONE;
   }
@@ -155,6 +156,7 @@ public final class Rollbacks {
     Place last = state.lastMmes.of(imsi);
     if (last != null) {
       state.lastMmes.remove(imsi);
+      state.unlocated.onLastMmeChanged(imsi);
       if (!last.isAt(mme) && !state.notices.isOwedToMme(imsi, last.mme().key())) {
         last.cancel(imsi, state.notices, entry);
       }

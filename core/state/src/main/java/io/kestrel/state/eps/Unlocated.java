@@ -230,6 +230,14 @@ final class Unlocated {
                 && (routed.get(row) || state.lastMmes.of(state.subscribers.imsi(row)) != null)));
   }
 
+  /** That may change {@link #hidesOldSim}, which a backup holds. */
+  void onLastMmeChanged(long imsi) {
+    int row = state.subscribers.index.find(imsi);
+    if (row >= 0 && revoked.get(row) && retired.get(row) && state.records.isAt(V10)) {
+      state.subscribers.touch(row);
+    }
+  }
+
   private boolean listIfItFits(Host mme, Applying entry) {
     return mmes.containsKey(mme.key()) || (mmes.size() < ShardTables.MAX_MMES && list(mme, entry));
   }

@@ -32,6 +32,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -59,6 +60,13 @@ class FeedPageTest {
       assertThat(heard.contains(Kind.NEW_DEVICE)).isEqualTo(scope != Scope.PROVISIONING);
       assertThat(heard.contains(Kind.PURGED)).isEqualTo(scope == Scope.REGISTRATIONS);
     }
+  }
+
+  /** In this log, a ULR at another HSS changes what stands for a replaced SIM's cut-off. */
+  @Test
+  void aFollowerHearsOfAnOldSimThatAnotherHssMayHaveAttached() {
+    new Run(408, Scope.BACKUP).play();
+    assertThat(catchUps + entriesCompared).isPositive();
   }
 
   private final class Run implements Journal.Clock {
