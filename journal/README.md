@@ -90,6 +90,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The main job's time, beside its limit](time-table.md)
 - [The order of a turn, and its pace](order-of-a-turn.md)
 - [Precedents and slots in the agent](flat-agent.md)
+- [The agent's share of the comeback](agent-costs.md)
 - [Calls served from their bytes](flat-shard.md)
 - [Sockets in slices](flat-sockets.md)
 - [Overload on the flat path](overload-on-the-flat-path.md)
