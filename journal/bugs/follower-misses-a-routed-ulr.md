@@ -8,4 +8,6 @@
 
 **Fix.** From level 10 it does, for a SIM that is revoked and replaced.
 
+**What is left.** In seed 777 the follower keeps the stricter mark after it has ended. An event at the start and the end of a wait for a Reset did not mend that, and the cause is not traced. `FeedPageTest.andThatThisIsOver` is expected to fail.
+
 **Test.** `FeedPageTest.aFollowerHearsOfAnOldSimThatAnotherHssMayHaveAttached`. It was not tried on real processes.

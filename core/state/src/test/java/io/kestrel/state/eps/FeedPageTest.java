@@ -23,6 +23,7 @@ import io.kestrel.state.PartitionState;
 import io.kestrel.state.Snapshots;
 import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.table.Journal;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader follows random logs in tiny pages, at two replicas that keep losing their events. */
 class FeedPageTest {
@@ -66,6 +68,16 @@ class FeedPageTest {
   @Test
   void aFollowerHearsOfAnOldSimThatAnotherHssMayHaveAttached() {
     new Run(408, Scope.BACKUP).play();
+    assertThat(catchUps + entriesCompared).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/follower-misses-a-routed-ulr.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[seed 777, at the end")
+  void andThatThisIsOver() {
+    new Run(777, Scope.BACKUP).play();
     assertThat(catchUps + entriesCompared).isPositive();
   }
 
