@@ -44,12 +44,6 @@ public final class Window {
   /** Most calls to another site are on their way and in no queue, so they count for less. */
   private static final int FAR_CALLS_EACH = 4;
 
-  /**
-   * Longer turns make fewer system calls and flushes. But one link holds no more than the limit's
-   * calls and as many updates, so it takes two shards to share twice as many.
-   */
-  private static final int MOST_LIMITS = 2;
-
   private final int site;
   private final List<ShardLink> shards;
   private final List<ShardWindow> laggards = new ArrayList<>();
@@ -67,7 +61,7 @@ public final class Window {
     this.shards = shards;
   }
 
-  /** Starts afresh, with the most calls that it may have for one shard. */
+  /** Starts afresh, with the largest size that it may have. */
   public void limit(int most) {
     this.most = most;
     size = most;
@@ -95,8 +89,7 @@ public final class Window {
       probing = false;
       long ownNanos = Math.clamp(2 * (nowNanos - turnEndNanos), 0, OWN_NANOS);
       long queueNanos = quickestNanos == 0 ? waitedNanos : quickestNanos;
-      int limits = Math.clamp(timedShards(), 1, MOST_LIMITS);
-      size = resized(size, (double) (QUEUE_NANOS + ownNanos) / queueNanos, limits * most);
+      size = resized(size, (double) (QUEUE_NANOS + ownNanos) / queueNanos, most);
     }
     for (int i = 0; i < laggards.size(); i++) {
       laggards.get(i).endTurn(nowNanos, most);
@@ -173,14 +166,6 @@ public final class Window {
       far += isNear(shard) ? 0 : shard.queued();
     }
     return near + far / FAR_CALLS_EACH;
-  }
-
-  private int timedShards() {
-    int count = 0;
-    for (int i = 0; i < shards.size(); i++) {
-      count += isTimed(shards.get(i)) ? 1 : 0;
-    }
-    return count;
   }
 
   private boolean hasNearShard(boolean probed) {

@@ -9,11 +9,10 @@ import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.ListeningClock;
 import io.kestrel.protocol.Timings;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A thread with turns of 1 ms calls shards, which take their calls after a fixed time. */
+/** A thread with turns of 1 ms calls two shards, which take their calls after a fixed time. */
 class WindowTest {
   private static final long MS = 1_000_000;
   private static final int MOST = 2500;
@@ -41,21 +40,7 @@ class WindowTest {
   })
   void itShrinksForAQueueAtEveryShardAndALongOneAtOneShrinksOnlyItsOwn(
       int first, int second, boolean shrinks, int laggards) {
-    Window window = play(2, first, second);
-    int full = (2 - laggards) * MOST;
-    assertThat(window.size()).isBetween(shrinks ? 1 : full, shrinks ? 50 : full);
-    assertThat(window.laggards()).hasSize(laggards).allMatch(one -> one.size() <= 50);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 2, 1", "2, 2, 2", "8, 2, 2", "2, 100, 1"})
-  void twoPromptShardsShareTwiceWhatOneLinkHolds(int count, int others, int limits) {
-    assertThat(play(count, 2, others).size()).isEqualTo(limits * MOST);
-  }
-
-  /** The first shard takes its calls after so many ms, and the others after so many. */
-  private static Window play(int count, int first, int others) {
-    List<ShardLink> shards = IntStream.range(0, count).mapToObj(WindowTest::shard).toList();
+    List<ShardLink> shards = List.of(shard(0), shard(1));
     var window = new Window(0, shards);
     window.limit(MOST);
     long nowNanos = 0;
@@ -65,15 +50,15 @@ class WindowTest {
         shard.sent += 100;
       }
       window.probe(nowNanos);
-      for (int millis = 1; millis <= others; millis++) {
-        for (ShardLink shard : shards) {
-          shard.onTaken(millis < (shard == shards.getFirst() ? first : others) ? 0 : shard.sent);
-        }
+      for (int millis = 1; millis <= second; millis++) {
+        shards.get(0).onTaken(millis < first ? 0 : shards.get(0).sent);
+        shards.get(1).onTaken(millis < second ? 0 : shards.get(1).sent);
         nowNanos += MS;
         window.endTurn(nowNanos);
       }
     }
-    return window;
+    assertThat(window.size()).isBetween(shrinks ? 1 : MOST, shrinks ? 50 : MOST);
+    assertThat(window.laggards()).hasSize(laggards).allMatch(one -> one.size() <= 50);
   }
 
   private static ShardLink shard(int thread) {

@@ -24,6 +24,9 @@ final class Proposals<R> {
 
   private long count;
 
+  /** No sent proposal has a lower id. The entries of those that have expired need no search. */
+  private long leastSentId;
+
   Proposals(Environment env, Pace pace) {
     this.env = env;
     this.pace = pace;
@@ -58,6 +61,7 @@ final class Proposals<R> {
     int number = unsent.remove(0);
     sent.add(number);
     Ticket proposal = held(number);
+    leastSentId = Math.min(leastSentId, proposal.id());
     proposal.setSent(term, env.nowNanos());
     return proposal;
   }
@@ -174,12 +178,18 @@ final class Proposals<R> {
 
   /** Finds a sent proposal, which is nearly always the first. A term of 0 matches any. */
   private int remove(long id, long term) {
+    if (id < leastSentId) {
+      return NONE;
+    }
+    long leastId = Long.MAX_VALUE;
     for (int place = 0; place < sent.size(); place++) {
       Ticket proposal = held(sent.get(place));
       if (proposal.id() == id && (term == 0 || proposal.term() == term)) {
         return sent.remove(place);
       }
+      leastId = Math.min(leastId, proposal.id());
     }
+    leastSentId = leastId;
     return NONE;
   }
 

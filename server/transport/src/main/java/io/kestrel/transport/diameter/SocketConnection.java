@@ -26,6 +26,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketConnection implements Connection, Watch.Watcher {
   private static final long BEHIND_BYTES = 64 << 10;
+
+  /**
+   * More would save no system call. And arrays that grow at the start of an overload make the
+   * collector's pauses long (journal/first-touches.md).
+   */
+  private static final int MOST_GATHERED_BYTES = 240 << 10;
+
   private static final long HANDSHAKE_NANOS = 10_000_000_000L;
   private static final long CLOSE_NANOS = 2_000_000_000;
 
@@ -147,6 +154,9 @@ final class SocketConnection implements Connection, Watch.Watcher {
     int length = message.length();
     System.arraycopy(message.array(), 0, gathered.claim(length), gathered.size(), length);
     gathered.extend(length);
+    if (gathered.size() >= MOST_GATHERED_BYTES) {
+      write(); // The rest of this turn's keep their slot.
+    }
   }
 
   @Override
@@ -402,13 +412,16 @@ final class SocketConnection implements Connection, Watch.Watcher {
   }
 
   private void flush() {
-    if (gathered.size() == 0) {
-      return;
+    if (gathered.size() > 0) {
+      turns.onWritten(reactor.pollNanos());
+      write();
     }
+  }
+
+  private void write() {
     // A fresh clock: the process may have been paused since these messages were judged.
     long nowNanos = System.nanoTime();
     ByteBuffer bytes = gathered.take(nowNanos, onLate);
-    turns.onWritten(reactor.pollNanos());
     if (nowNanos - gatheredNanos > limitNanos) {
       fail("we were too late to write to it");
     } else if (queue.bytes() > MAX_QUEUED_BYTES) {

@@ -22,6 +22,12 @@ final class CoreLinks {
   /** Trunks stop reading above this. A shard that took in all of a flood would fall silent. */
   private static final int BOUND_BYTES = 256 << 10;
 
+  /**
+   * What a shard sends ends work that is under way, so a turn must take all that has come. This is
+   * 0.2 s of entries at the highest rate. See journal/bugs/long-turns-starve-the-log.md.
+   */
+  static final int SHARDS_BOUND_BYTES = 4 << 20;
+
   /** These stand in the place of a batch's length. */
   private static final int OPENED = -1;
 
@@ -75,7 +81,7 @@ final class CoreLinks {
     synchronized (this) {
       post(link, batch.remaining());
       arriving.events.putRaw(batch.array(), batch.position(), batch.remaining());
-      return hasRoom();
+      return hasRoom(link);
     }
   }
 
@@ -88,8 +94,9 @@ final class CoreLinks {
     seat.execute(() -> event.accept(core));
   }
 
-  synchronized boolean hasRoom() {
-    return arriving.events.size() < BOUND_BYTES;
+  synchronized boolean hasRoom(TrunkLink link) {
+    boolean ofAShard = link.peer().role() == Endpoint.Role.NODE;
+    return arriving.events.size() < (ofAShard ? SHARDS_BOUND_BYTES : BOUND_BYTES);
   }
 
   boolean isLinkedWith(Endpoint peer) {

@@ -27,6 +27,9 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
   /** What may wait here, unsent. The rest stays in the outbox, for whichever has room first. */
   private static final int UNSENT_BYTES = 16 << 10;
 
+  /** The most that Netty takes in one. */
+  private static final int READ_BYTES = 64 << 10;
+
   private static final int MOST_READS = 16;
 
   private final Trunks thread;
@@ -202,13 +205,14 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
    * those that were left unread.
    */
   private void ration() {
+    int reads = CoreLinks.SHARDS_BOUND_BYTES / READ_BYTES;
     if (agentThreads > 0) {
-      channel
-          .config()
-          .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-          .maxMessagesPerRead(
-              trunk != null && trunk.wasBusyWithParcels() ? MOST_READS : agentThreads);
+      reads = trunk != null && trunk.wasBusyWithParcels() ? MOST_READS : agentThreads;
     }
+    channel
+        .config()
+        .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+        .maxMessagesPerRead(reads);
   }
 
   private static int agentThreadsOf(List<TrunkPlan.Ends> links) {

@@ -83,7 +83,7 @@ final class Trunk {
   /** Reads again if every core has room, and returns whether it does. */
   boolean resume() {
     for (TrunkLink link : links) {
-      if (!closed && !link.owner.hasRoom()) {
+      if (!closed && !link.owner.hasRoom(link)) {
         return false;
       }
     }

@@ -132,6 +132,28 @@ class DiameterSocketsTest {
   }
 
   @Test
+  void aLongTurnsAnswersDoNotAllGatherUntilItsEnd() throws Exception {
+    try (Socket peer = connect(listener.address())) {
+      Connection server = accepted.take().connection;
+      var turnEnds = new Semaphore(0);
+      reactor.execute(() -> {
+        for (int id = 1; id <= 300; id++) {
+          server.send(raw(message(id, 1000)));
+        }
+        turnEnds.acquireUninterruptibly();
+      });
+      try {
+        assertThat(read(peer).hopByHopId()).isEqualTo(1);
+      } finally {
+        turnEnds.release();
+      }
+      for (int id = 2; id <= 300; id++) {
+        assertThat(read(peer).hopByHopId()).isEqualTo(id);
+      }
+    }
+  }
+
+  @Test
   void aMessageWhoseDeadlinePassesDuringItsTurnIsLeftOut() throws Exception {
     try (Socket peer = connect(listener.address())) {
       Connection server = accepted.take().connection;

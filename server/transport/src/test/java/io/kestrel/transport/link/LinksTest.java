@@ -42,6 +42,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class LinksTest {
@@ -168,6 +170,32 @@ class LinksTest {
             "open",
             "message " + Arrays.hashCode(body(1, 0)),
             "message " + Arrays.hashCode(body(2, 0)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NODE, true", "AGENT, false"})
+  void aLongTurnsEntriesAreTakenWhileTheSeatIsAwayButNotAsManyCalls(
+      Endpoint.Role sender, boolean readsOn) throws Exception {
+    Peer node = new Peer(SHARD);
+    connect(node);
+    Peer shard = new Peer(SHARD);
+    Seat seat = node.reactor.newSharedSeat();
+    seat.fill(() -> shard).join();
+    var links = new CoreLinks(node.reactor, shard);
+    var link = new TrunkLink(((TrunkLink) node.link).trunk, 0, links, new Endpoint(sender, 1, 1, 0));
+
+    CompletableFuture<Boolean> hasRoom =
+        CompletableFuture.supplyAsync(
+            () -> {
+              assertThat(seat.tryEnter()).isTrue();
+              links.onOpen(link);
+              boolean room = links.onBatch(link, batchOf(new byte[2 << 20]));
+              seat.leave();
+              return room;
+            },
+            node.reactor);
+
+    assertThat(hasRoom.get()).isEqualTo(readsOn);
   }
 
   @Test
