@@ -13,7 +13,7 @@ import io.kestrel.codec.MalformedException;
  *     network in which the phone roams.
  * @param purged whether an AMF has said that it has dropped the phone
  * @param doubted whether the phone may have left it unseen, as since an old backup or at another
- *     HSS. It then gets every notice, but no answer names it. It needs level 10.
+ *     HSS. It then gets every notice, but no answer names it.
  * @param radio that of an AMF's registration, and otherwise NR
  */
 public record NodeRegistration(
@@ -59,6 +59,10 @@ public record NodeRegistration(
 
   public NodeRegistration withRadio(RatType other) {
     return other == radio ? this : new NodeRegistration(kind, host, number, purged, doubted, other);
+  }
+
+  boolean needsLevel10() {
+    return doubted || radio != RatType.NR;
   }
 
   public static NodeRegistration ofAaa(Host host) {

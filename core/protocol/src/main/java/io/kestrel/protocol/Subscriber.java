@@ -152,7 +152,7 @@ public record Subscriber(
 
   /** The lowest level that can hold it. */
   public Level level() {
-    if (imsData != null && imsData.nodes().stream().anyMatch(NodeRegistration::doubted)) {
+    if (imsData != null && imsData.nodes().stream().anyMatch(NodeRegistration::needsLevel10)) {
       return Level.V10;
     }
     Level own = attributes.isEmpty() && imsData == null ? Level.V6 : attributes.level();

@@ -118,8 +118,7 @@ public record LabShape(
     if (subscribers > SMALL_SUBSCRIBERS) {
       return "";
     }
-    return "-Xms256m"
-        + (CRAMPED ? " -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmn32m" : "");
+    return "-Xms256m" + (CRAMPED ? " -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmn32m" : "");
   }
 
   ClusterConfig cluster() {

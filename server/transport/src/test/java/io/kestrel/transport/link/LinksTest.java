@@ -182,7 +182,8 @@ class LinksTest {
     Seat seat = node.reactor.newSharedSeat();
     seat.fill(() -> shard).join();
     var links = new CoreLinks(node.reactor, shard);
-    var link = new TrunkLink(((TrunkLink) node.link).trunk, 0, links, new Endpoint(sender, 1, 1, 0));
+    var link =
+        new TrunkLink(((TrunkLink) node.link).trunk, 0, links, new Endpoint(sender, 1, 1, 0));
 
     CompletableFuture<Boolean> hasRoom =
         CompletableFuture.supplyAsync(
