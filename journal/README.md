@@ -90,6 +90,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The main job's time, beside its limit](time-table.md)
 - [The order of a turn, and its pace](order-of-a-turn.md)
 - [Precedents and slots in the agent](flat-agent.md)
+- [What an attach costs in the comeback](cost-of-the-comeback.md)
+- [Memory that is first touched in a pause](first-touches.md)
 - [The agent's share of the comeback](agent-costs.md)
 - [Calls served from their bytes](flat-shard.md)
 - [Sockets in slices](flat-sockets.md)
