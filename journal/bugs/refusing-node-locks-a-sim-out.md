@@ -18,3 +18,5 @@ Silence is still let off, since Kamailio is silent when it lacks the user, and w
 **Test.** The rows of `NodeTableTest` with a refusing, busy or dead node, and in `AmfsTest` the four tests from `anAmfThatTheOldSimHadLeftHoldsOnlyItselfBack` on. In `ServingNodesTest`, `norDoesOneThatHasRefusedItThrice` and the four after it, with a planted bug.
 
 **Cost.** A server that refuses every RTR keeps one notice for each replaced SIM until `hss forget`, and gets a copy after each of its requests for that subscriber.
+
+**Still open.** A tester, which was a model, showed on real processes that a PPR replaces the kept RTR of a subscriber without a number. The RTR is kept on the topic that has no number, which is then the usual one. It needs a topic of its own. `ServingNodesTest.norDoesAPprForASubscriberWithoutANumber` is expected to fail.

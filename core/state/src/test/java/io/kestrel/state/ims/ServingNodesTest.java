@@ -573,9 +573,28 @@ class ServingNodesTest {
     assertThat(server.named(restored)).isNull();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/refusing-node-locks-a-sim-out.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the kept RTR]")
+  void norDoesAPprForASubscriberWithoutANumber() {
+    user.put(subscriber(IMSI, Digits.NONE, 0, false));
+    registerTheNewSimPastARefusedRtr(Played.SCSCF, Digits.NONE);
+
+    user.putService("aaa://second", Attributes.NONE.with(Attribute.UE_USAGE_TYPE, "5"));
+    sweep(user);
+
+    assertThat(user.owed()).as("the kept RTR").anyMatch(owed -> owed.kind().isRtr());
+  }
+
   private void registerTheNewSimPastARefusedRtr(Played server) {
+    registerTheNewSimPastARefusedRtr(server, NUMBER);
+  }
+
+  private void registerTheNewSimPastARefusedRtr(Played server, long number) {
     server.register(user, IMSI, 'a');
-    user.put(subscriber(IMSI, NUMBER, 1, false));
+    user.put(subscriber(IMSI, number, 1, false));
     for (int copy = 0; copy < 3; copy++) {
       user.answer(CopyOutcome.REFUSED);
     }
