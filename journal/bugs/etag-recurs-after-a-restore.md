@@ -30,4 +30,4 @@ Lifting also voided a put whose number another subscriber had taken over in the 
 
 **Cost.** Eight bytes in each entry of a put or a deletion, and an MD5 of the record at each replica. Programs that built `If-Match` from `version` must change.
 
-**Test.** `WritesTest.anETagMatchesNoOtherRecordOfItsVersion`, `LateWritesTest.aWriteReplacesOnlyTheRecordThatItHasRead`, and `LostVersionTest`, with the planted bug `version-alone-decides`.
+**Test.** `WritesTest.anETagMatchesNoOtherRecordOfItsVersion`, `LateWritesTest.aWriteReplacesOnlyTheRecordThatItHasRead`, and `LostVersionTest`, with the planted bug `lost-version-passes-for-the-record`.
