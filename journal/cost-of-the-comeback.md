@@ -2,7 +2,7 @@
 
 ## Problem
 
-Four cores a site attached 505,000 phones a second beside a dead site, and [one round needs 715,000](late-refusals.md#the-budget). The profile had 33 parts, of which none took over a tenth.
+On a host that stole a tenth, four cores a site attached 505,000 phones a second beside a dead site, and [one round needs 715,000](late-refusals.md#the-budget). The profile had 33 parts, of which none took over a tenth.
 So we cut all layers at once. [The table](time-table.md#the-comeback-before-and-after-091) has the whole runs.
 
 | Layer | ns an attach before, both sites together | It fell by | |
@@ -47,4 +47,4 @@ That is under 1% of an attach. The price is a small class whose offsets only its
 ## What stands in the way
 
 A cached line on another page costs 30 ns on this host, and a lone miss 390, since it backs its guest with small pages. Each site still runs about 2,600 instructions to apply a ULR, and the kernel takes a fifth of the cores for the sockets.
-The rate is near what a round needs, so the host's speed and any pause decide between one minute and thirteen.
+Whole runs on a quiet machine gained less than these trials. The rate is near what a round needs, so the host's speed and any pause decide between one minute and thirteen.

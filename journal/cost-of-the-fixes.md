@@ -48,3 +48,15 @@ The command is the one at the top, on 85786d9a and 294c6900 in turn, on a 32-cor
 | CPU time that the host stole, % | 16.0, 0.7, 0.3 | 14.3, 6.7, 0.1 |
 
 No run broke a promise. The three in which the host stole over 6% rank nothing, which leaves one valid run of the new code. The nodes' cores were full in all six, so their CPU time says little. These runs show no loss, but could hide a small one.
+
+## The fixes after 0.9.0
+
+a6a05366 and 34337ea0c ran alternately at full size, on a Zen 3 with nothing else, in steps of 15 s. No run broke a promise.
+
+| Times the peak | 0.9.0: % on time | µs a request | The fixes: % on time | µs a request |
+|---|---|---|---|---|
+| 8 | 87, 98, 98 | 9.4, 9.9, 9.8 | 85, 78, 99 | 10.1, 10.0, 10.0 |
+| 10 | 80, 80, 95 | 7.8, 8.1, 7.9 | 96, 63, 81 | 8.0, 8.2, 8.2 |
+| 12 | 85, 27, 99 | 6.7, 6.9, 6.4 | 79, 23, 20 | 6.8, 6.9, 6.9 |
+
+The host stole up to 11% in the fixes' second run, and otherwise 1.8% at most. The fixes took 2 to 4% more CPU time at the median, and had fewer on time at 12 times in every pair. The runs' own spread is larger than either.

@@ -89,3 +89,31 @@ We switched the largest window every 0.6 s in one overload at 2.9 times the capa
 
 That agrees in kind with [the earlier trial](overload-on-the-flat-path.md#the-window), and still needs a window that counts bytes. The capacity would rise too, so the share of 88% might not.
 It was not changed. The host's speed varied by a quarter within the run, so its own share of 104% means nothing.
+
+## One attach through every queue: abfc3561b
+
+[Probes](../experiments/late-attaches/README.md#the-stages-of-single-attaches) followed 15,000 or more attaches at each rate, in one run at full size on an AMD EPYC (Zen 4). The host stole 0.1%, and 97% were on time at both rates.
+The cells are ms beyond the way between the sites. The wait in our socket before the AIR's read is not in them.
+
+| | 10 times: typical | The slowest 1% | One at the 99th percentile | 14 times: typical | The slowest 1% |
+|---|---|---|---|---|---|
+| The AIR, to its shard | 0.7 | 2.3 | 2.2 | 1.0 | 10.7 |
+| Back to the agent | 0.5 | 2.0 | 1.8 | 0.8 | 2.5 |
+| The AIA's write | 0.4 | 2.5 | 0.5 | 0.9 | 1.7 |
+| The MME, and the ULR's read | 1.3 | 4.0 | 1.2 | 2.0 | 5.0 |
+| The ULR, to its shard | 0.6 | 2.2 | 0.7 | 1.0 | 2.8 |
+| To the owner | 0.9 | 2.3 | 0 | 1.2 | 3.1 |
+| The owner's batch | 1.5 | 2.9 | 2.9 | 1.6 | 1.8 |
+| Its flush | 2.4 | 4.6 | 3.5 | 2.6 | 3.6 |
+| To the follower | 1.8 | 4.7 | 6.8 | 2.4 | 4.5 |
+| The follower's batch | 1.6 | 2.5 | 1.2 | 1.6 | 2.3 |
+| Its flush | 2.4 | 4.7 | 7.9 | 2.6 | 3.4 |
+| Until it is applied | 1.3 | 3.9 | 7.3 | 2.0 | 2.6 |
+| Back to the agent | 0.7 | 2.2 | 0.8 | 1.0 | 1.8 |
+| The ULA's write | 0.4 | 2.2 | 1.9 | 0.9 | 2.0 |
+| All, of the 40 that it has | 16.5 | 42.9 | 38.7 | 21.6 | 47.7 |
+
+**No one queue makes an attach late.** The two batches and flushes are half of the typical wait, but in the slowest attaches every step takes two to six times as long, as turns lengthen. At 14 times some AIRs also wait for the window.
+In another run at 10 times, the host stole 11% and was slower besides. The typical attach then waited 58 ms, again in all steps alike.
+
+The first run after an import had 99.5% on time at 8 times, so the 49% of an earlier day did not recur. After any start, the compiler has work for about half a minute.

@@ -292,3 +292,46 @@ The host stole 7% at 14.4 times, and otherwise 3.2% at most. The generator wrote
 - **The comeback on the EPYC lacked only CPU.** The sites completed 516,000 and 476,000 attaches a second, at 6.3 and 7.5 µs a request, and 715,000 are needed. The first lab was new, so its ULRs cancelled almost nobody. In the second, no ULR failed, so no work was thrown away.
 - **The first 2,000 bars a second beside the storm measured our client.** It opened a connection whenever none was free, and kept them all. Over 1% of its calls then waited for 246 s, which fits the agent's limit of 2,048 connections and two of its idle timeouts. All got 200. The client now keeps to 800.
 - The barred subscribers were not attached, so no bar caused an IDR.
+
+## The mix before and after 0.9.1
+
+Each is one run on 26 vCPUs of an AMD EPYC (Zen 4), which stole 0.2% at most. They were two hours apart, and abfc3561b carried [probes](late-attaches.md#one-attach-through-every-queue-abfc3561b), so they rank nothing. [The manual](../docs/performance.md#highest-rate) has the alternating runs.
+
+| | The limit | 34337ea0c, 10 times | 14 times | abfc3561b, 10 times | 14 times |
+|---|---|---|---|---|---|
+| CPU for a request, µs | 1.8 | 7.9 | 5.9 | 7.8 | 5.7 |
+| Attaches on time, % | 100 | 99.4 | 43.8 | 96.9 | 97.4 |
+| The typical attach and the slowest 1%, ms | 61 | 81, 97 | 102, 256 | 79, 111 | 85, 114 |
+| AIR | 0.1 | 3.5, 11 | 9.3, 133 | 3.2, 16 | 4.9, 15 |
+| ULR | 61 | 77, 90 | 93, 140 | 75, 99 | 79, 97 |
+| The cores computed, % | | 60 | 71 | 57 | 65 |
+| Sent and received | | 26 | 19 | 29 | 24 |
+| Worked for the disk | | 7 | 8 | 6 | 7 |
+| Were idle | | 6 | 2 | 7 | 4 |
+
+**Why the last were last.** At 34337ea0c all shards ran within 1 to 4 points of each other, so none was last. Near capacity all turns lengthen together, and an attach meets [fourteen of them](late-attaches.md#one-attach-through-every-queue-abfc3561b).
+
+Ten minutes at 12 times had 87.3% on time, with nothing stolen and 0.4 s of collections at a node. The late windows came in three spells of about a minute and some shorter ones. We take those for the host's speed, but ran no fixed loop beside it.
+In its warm-up, 24,214 requests failed in one stall of under a second, which we did not trace.
+
+**What stands in the way** is still the CPU time. A request computes for about 8% less than before, which moved the curve by one or two times the peak. Sixteen times on time needs about a quarter more.
+The sockets take a quarter of the cores there, at about 8 µs for each send, and fewer sends make every attach wait longer.
+
+## The comeback before and after 0.9.1
+
+a6a05366 and abfc3561b ran alternately on a Zen 3 with nothing else. [The manual](../docs/performance.md#the-comeback) has the totals.
+
+| Phones attached, s after the outage's end | The least | Half | 90% | 99% | The last | Computing, % | Sending | Disk | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.9.0 | 44 | 31 | 52 | 772 | 773 | 67 | 14 | 7 | 10 |
+| abfc3561b | 42 | 26 | 52 | 776 | 780 | 62 | 14 | 7 | 15 |
+| 0.9.0 | 49 | 30 | 53 | 774 | 778 | 67 | 14 | 7 | 11 |
+| abfc3561b | 42 | 29 | 52 | 57 | 58 | 71 | 16 | 7 | 4 |
+| 0.9.0, with 15% stolen | 67 | 43 | 786 | 799 | 802 | 68 | 13 | 6 | 10 |
+| abfc3561b | 45 | 28 | 56 | 775 | 779 | 62 | 13 | 6 | 16 |
+
+The least is at the rate of the run's best second. Idle time includes the seconds before a second round.
+
+**The last were last** because they failed five times. In abfc3561b's two slow runs there was CPU time enough, and [a spell of failing ULRs](bugs/long-turns-starve-the-log.md#what-is-left) wasted it. That now stands in the way, more than the cost.
+
+The gain here, 5 to 17% in the best second, is far less than [the trials in one run](cost-of-the-comeback.md) had promised, which was about a quarter. Those ran on a crowded Zen 4, where 34337ea0c attached only 505,000 a second, and later commits 620,000 to 1,000,000.

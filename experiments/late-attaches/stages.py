@@ -1,5 +1,11 @@
 """Prints where the sampled attaches waited: python3 stages.py FOLDER SECONDS."""
-import bisect, collections, pathlib, statistics, struct, sys
+
+import bisect
+import collections
+import pathlib
+import statistics
+import struct
+import sys
 
 events = sorted(
     (*event, file.name.split("-")[0])
@@ -61,7 +67,7 @@ for seen in by_imsi.values():
             try:
                 attaches.append(stages(seen, at))
             except (StopIteration, IndexError):
-                pass
+                pass  # The rings had not kept all its events.
 attaches.sort(key=lambda waits: sum(waits.values()))
 count = len(attaches)
 groups = [attaches[count * 4 // 10 : count * 6 // 10], attaches[count * 9 // 10 : count * 99 // 100], attaches[count * 99 // 100 :]]

@@ -27,5 +27,16 @@ We did not log the trunks' backlog, so this rests on the profile, the arithmetic
 **Wrong guesses.** We first blamed the collector alone, and then `Leader.canAdopt`, which walks the log once for each proposal that is carried into a new term. That took under 1% in the profiles.
 In the first run one node also made 4 GB of garbage a second, in two bursts. That walk could explain it, since it copies shelved pages, but no profile caught such a burst.
 
-**What is left.** Such a pause still fails the ULRs that are under way, and costs about 4 s of a comeback's 57.
+## What is left
+
+Such a pause still fails the ULRs that are under way, and costs about 4 s of a comeback's 57.
+
+**With the fix, [two of three comebacks](../time-table.md#the-comeback-before-and-after-091) on a quiet machine still had such a spell,** and lost their first round by it. 0.9.0 failed far fewer ULRs in the runs between them, so one of this release's changes may make it likelier.
+Their collections were short, and we kept no more than totals. These are untested leads:
+
+- The disk. At that rate both sites together write 530 MB a second to one virtual disk, and each shard has a flush under way nine tenths of the time. We measured that in a run with no such spell. In one earlier collapse the log's batches had grown to 10 MB a shard, and [larger drains](../bytes-in-and-out.md) leave the spool less slack.
+- A flush of 0.3 s makes an owner resign, which sends all its calls down the general path.
+- An update may wait 1.26 s at its gate. That leaves its call 240 ms, and in an overload a call takes 140 ms at the median.
+- [A shard that lags](slow-shard-throttles-its-site.md) is new in this release too.
+
 This may be [the collapse just above capacity](../time-table.md#the-collapse) that earlier releases had, but we have not shown that.
